@@ -11,10 +11,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
 const (
@@ -143,36 +145,19 @@ func (b *Batch) validateCodes(requiresOutcomes bool) error {
 		if requiresOutcomes && b.Schema.IsOutcome(index) {
 			maxCode--
 		}
-		if maxCode == math.MaxUint8 {
+		if maxCode == math.MaxUint8 || len(codes) == 0 {
 			continue
 		}
-		for row := skipValidWords(codes, maxCode); row < len(codes); row++ {
-			if codes[row] > maxCode {
-				return fmt.Errorf("column %q has unknown code %d in row %d; the largest is %d",
-					column.Name, codes[row], row, maxCode)
-			}
+		if _, greatest := bitset.FindBounds(codes); greatest > maxCode {
+			row := slices.IndexFunc(codes, func(code byte) bool { return code > maxCode })
+			return fmt.Errorf("column %q has unknown code %d in row %d; the largest is %d",
+				column.Name, codes[row], row, maxCode)
 		}
 	}
 	if b.Schema.Course() != nil {
 		return b.checkCourses()
 	}
 	return nil
-}
-
-// skipValidWords returns the length of a prefix of codes in which none exceeds maxCode. It tests
-// eight codes at once: a code is too large if adding 255 - maxCode carries out of its byte.
-func skipValidWords(codes []byte, maxCode byte) int {
-	const highBits = 0x8080808080808080
-	addend := uint64(255-maxCode) * 0x0101010101010101
-	remaining := codes
-	for ; len(remaining) > 8; remaining = remaining[8:] {
-		word := binary.LittleEndian.Uint64(remaining)
-		lowSum := word&^highBits + addend&^highBits
-		if (word&addend|(word|addend)&lowSum)&highBits != 0 {
-			break
-		}
-	}
-	return len(codes) - len(remaining)
 }
 
 // Bytes returns the encoded batch without copying it.

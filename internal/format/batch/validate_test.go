@@ -1,18 +1,23 @@
 package batch
 
 import (
-	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestSkipValidWordsStopsAtEveryInvalidCode(t *testing.T) {
-	for maxCode := range 256 {
+func TestValidateCodesFindsEveryInvalidCodeInEveryRow(t *testing.T) {
+	b := New(testSchema, 150)
+	for row := range b.RowCount {
 		for code := range 256 {
-			codes := bytes.Repeat([]byte{byte(maxCode)}, 17)
-			codes[8+code%8] = byte(code)
-			require.Equal(t, code > maxCode, skipValidWords(codes, byte(maxCode)) == 8)
+			b.Columns[0][row] = byte(code)
+			if err := b.ValidateCodes(); code > int(testSchema.Columns[0].MissingCode()) {
+				require.ErrorContains(t, err, fmt.Sprintf("code %d in row %d;", code, row))
+			} else {
+				require.NoError(t, err)
+			}
 		}
+		b.Columns[0][row] = 0
 	}
 }

@@ -78,8 +78,38 @@ func SelectRange(set []uint64, codes []byte, low, high byte) {
 	}
 }
 
+// CodeSet is a set of codes, in the layout of the vector kernel. The zero value is empty.
+type CodeSet [32]byte
+
+func locateCode(code byte) (index, bit byte) { return code>>7<<4 | code&15, 1 << (code >> 4 & 7) }
+
+// Add inserts code.
+func (s *CodeSet) Add(code byte) {
+	index, bit := locateCode(code)
+	s[index] |= bit
+}
+
+// SelectMembers is SelectRange for the rows whose code is in members.
+func SelectMembers(set []uint64, codes []byte, members *CodeSet) {
+	wordCount := selectMembersVector(set[:len(codes)/WordSize], codes, members)
+	clear(set[wordCount:])
+	for row := wordCount * WordSize; row < len(codes); row++ {
+		if index, bit := locateCode(codes[row]); members[index]&bit != 0 {
+			set[row/WordSize] |= 1 << (row % WordSize)
+		}
+	}
+}
+
 // ListRows returns the rows of set in increasing order, in the memory of buffer if it is large enough.
-func ListRows(buffer []uint32, set []uint64) []uint32 { return listRows(buffer, set, false) }
+func ListRows(buffer []uint32, set []uint64) []uint32 {
+	// A sample of the words tells which kernel is faster.
+	const stride, minDenseRowsPerWord = 4, 2
+	rowCount := 0
+	for index := 0; index < len(set); index += stride {
+		rowCount += bits.OnesCount64(set[index])
+	}
+	return listRows(buffer, set, stride*rowCount > minDenseRowsPerWord*len(set))
+}
 
 // ListDenseRows is ListRows, and faster if set has over a twentieth of the rows.
 func ListDenseRows(buffer []uint32, set []uint64) []uint32 { return listRows(buffer, set, true) }

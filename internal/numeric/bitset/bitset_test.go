@@ -382,3 +382,43 @@ func drawWords(random *rand.Rand, count int) []uint64 {
 	}
 	return words
 }
+
+func TestSelectedMembersMatchTheirCodes(t *testing.T) {
+	random := rand.New(rand.NewPCG(19, 20))
+	for _, rowCount := range []int{0, 63, 64, 65, 4096, 10_001} {
+		for _, memberCount := range []int{0, 1, 30, 256} {
+			var members CodeSet
+			memberCodes := random.Perm(256)[:memberCount]
+			for _, code := range memberCodes {
+				members.Add(byte(code))
+			}
+			codes, expected := make([]byte, rowCount), []uint32{}
+			for row := range codes {
+				if codes[row] = byte(random.Uint32()); slices.Contains(memberCodes, int(codes[row])) {
+					expected = append(expected, uint32(row))
+				}
+			}
+			set := drawWords(random, ComputeWordCount(rowCount))
+			SelectMembers(set, codes, &members)
+			require.Equal(t, expected, ListRows(nil, set))
+		}
+	}
+}
+
+func requireBoundsAtEveryIndex[Value byte | uint16 | uint32](t *testing.T) {
+	const maxLength = 170
+	for length := 1; length <= maxLength; length++ {
+		for index := range length {
+			values := slices.Repeat([]Value{100}, length)
+			values[index], values[(3*index+1)%length] = 1, ^Value(0)
+			least, greatest := FindBounds(values)
+			require.Equal(t, [2]Value{slices.Min(values), slices.Max(values)}, [2]Value{least, greatest})
+		}
+	}
+}
+
+func TestBoundsMatchMinAndMax(t *testing.T) {
+	requireBoundsAtEveryIndex[byte](t)
+	requireBoundsAtEveryIndex[uint16](t)
+	requireBoundsAtEveryIndex[uint32](t)
+}

@@ -5,6 +5,7 @@ package bitset
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 
 	"golang.org/x/sys/cpu"
 
@@ -278,4 +279,32 @@ func maximizeSurplusesVector(results *[SurplusCount]int64, prefixes []uint64, w 
 			&[4]uint64{uint64(w.OfHit), w.RowMask, w.HitShift, w.HitMultiplier})
 	}
 	return hasAVX2
+}
+
+// selectMembersVector returns the number of leading words that it wrote.
+func selectMembersVector(set []uint64, codes []byte, members *CodeSet) int {
+	if len(set) == 0 || !hasAVX2 {
+		return 0
+	}
+	selectMembersAVX2(&set[0], &codes[0], (*[32]byte)(members), len(set))
+	return len(set)
+}
+
+// findBoundsVector reduces the first reducedCount of values to laneCount with the same bounds.
+func findBoundsVector[Value byte | uint16 | uint32](lanes *[64]Value, values []Value) (laneCount, reducedCount int) {
+	const vectorSize, minVectorCount = 32, 3
+	size := int(unsafe.Sizeof(lanes[0]))
+	vectorCount := len(values) * size / vectorSize
+	if !hasAVX2 || vectorCount < minVectorCount {
+		return 0, 0
+	}
+	switch output, input := unsafe.Pointer(lanes), unsafe.Pointer(&values[0]); size {
+	case 1:
+		findBounds8AVX2((*byte)(output), (*byte)(input), vectorCount)
+	case 2:
+		findBounds16AVX2((*uint16)(output), (*uint16)(input), vectorCount)
+	default:
+		findBounds32AVX2((*uint32)(output), (*uint32)(input), vectorCount)
+	}
+	return 2 * vectorSize / size, vectorCount * vectorSize / size
 }

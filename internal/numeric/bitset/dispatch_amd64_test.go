@@ -31,4 +31,6 @@ func TestFallbacksMatchDefinitions(t *testing.T) {
 	TestFindExcessFindsEveryOutlyingSum(t)
 	TestSurplusesMatchTheBestOfAllRanges(t)
 	TestHistogramsMatchCellByCellCounts(t)
+	TestSelectedMembersMatchTheirCodes(t)
+	TestBoundsMatchMinAndMax(t)
 }

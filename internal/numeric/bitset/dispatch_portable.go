@@ -31,3 +31,7 @@ func sumByCodeKernel(*[256]uint64, []byte, []uint32, []uint64) int              
 func maximizeSurplusesVector(*[SurplusCount]int64, []uint64, *SurplusWeights) bool { return false }
 
 func translateVector(_, _ []byte, _ *[256]byte) int { return 0 }
+
+func selectMembersVector([]uint64, []byte, *CodeSet) int { return 0 }
+
+func findBoundsVector[Value any](*[64]Value, []Value) (_, _ int) { return 0, 0 }

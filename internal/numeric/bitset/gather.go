@@ -1,8 +1,6 @@
 package bitset
 
 import (
-	"slices"
-
 	"cirrus.example/cirrus/internal/base/bufferpool"
 )
 
@@ -49,7 +47,8 @@ func InterleaveColumns(interleaved []byte, stride int, columns *[TileSize][]byte
 func GatherColumns(output []byte, columns [][]byte, rows []uint32, handleColumn func(index int)) {
 	hasTiles := hasTileKernels() && min(len(rows), len(columns[0])) >= TileSize && len(rows)%TileSize == 0
 	if hasTiles {
-		_ = columns[0][slices.Max(rows)] // The kernels check no bounds.
+		_, lastRow := FindBounds(rows)
+		_ = columns[0][lastRow] // The kernels check no bounds.
 	}
 	interleaved := bufferpool.Get(TileSize * len(columns[0]))
 	defer bufferpool.Put(interleaved)

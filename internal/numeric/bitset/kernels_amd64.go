@@ -99,3 +99,15 @@ func listRowsAVX512(rows *uint32, set *uint64, wordCount int) int
 
 //go:noescape
 func addLookupsAVX512(sums *uint16, codes *byte, table *[256]byte, wordCount int)
+
+//go:noescape
+func selectMembersAVX2(set *uint64, codes *byte, members *[32]byte, wordCount int)
+
+//go:noescape
+func findBounds8AVX2(lanes *byte, values *byte, vectorCount int)
+
+//go:noescape
+func findBounds16AVX2(lanes *uint16, values *uint16, vectorCount int)
+
+//go:noescape
+func findBounds32AVX2(lanes *uint32, values *uint32, vectorCount int)

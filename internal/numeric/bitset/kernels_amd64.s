@@ -2808,3 +2808,119 @@ word:
 	JLT        word
 	VZEROUPPER
 	RET
+
+DATA bitOfNibble<>+0(SB)/32, $"\x01\x02\x04\b\x10 @\x80\x01\x02\x04\b\x10 @\x80\x01\x02\x04\b\x10 @\x80\x01\x02\x04\b\x10 @\x80"
+GLOBL bitOfNibble<>(SB), RODATA|NOPTR, $32
+
+DATA highBit<>+0(SB)/32, $"\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80\x80"
+GLOBL highBit<>(SB), RODATA|NOPTR, $32
+
+// func selectMembersAVX2(set *uint64, codes *byte, members *[32]byte, wordCount int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·selectMembersAVX2(SB), NOSPLIT, $0-32
+	MOVQ           set+0(FP), AX
+	MOVQ           codes+8(FP), CX
+	MOVQ           members+16(FP), DX
+	VBROADCASTI128 (DX), Y0
+	VBROADCASTI128 16(DX), Y1
+	VMOVDQU        bitOfNibble<>+0(SB), Y2
+	VMOVDQU        highBit<>+0(SB), Y3
+	VMOVDQU        nibbleMask<>+0(SB), Y4
+	MOVQ           wordCount+24(FP), BX
+	XORQ           DX, DX
+
+word:
+	PREFETCHT0 1024(CX)
+	VMOVDQU    (CX), Y5
+	VPSHUFB    Y5, Y0, Y6
+	VPXOR      Y3, Y5, Y7
+	VPSHUFB    Y7, Y1, Y7
+	VPOR       Y7, Y6, Y6
+	VPSRLQ     $0x04, Y5, Y5
+	VPAND      Y4, Y5, Y5
+	VPSHUFB    Y5, Y2, Y5
+	VPAND      Y5, Y6, Y6
+	VPCMPEQB   Y5, Y6, Y6
+	VPMOVMSKB  Y6, SI
+	MOVL       SI, (AX)(DX*8)
+	VMOVDQU    32(CX), Y5
+	VPSHUFB    Y5, Y0, Y6
+	VPXOR      Y3, Y5, Y7
+	VPSHUFB    Y7, Y1, Y7
+	VPOR       Y7, Y6, Y6
+	VPSRLQ     $0x04, Y5, Y5
+	VPAND      Y4, Y5, Y5
+	VPSHUFB    Y5, Y2, Y5
+	VPAND      Y5, Y6, Y6
+	VPCMPEQB   Y5, Y6, Y6
+	VPMOVMSKB  Y6, SI
+	MOVL       SI, 4(AX)(DX*8)
+	ADDQ       $0x40, CX
+	INCQ       DX
+	CMPQ       DX, BX
+	JLT        word
+	VZEROUPPER
+	RET
+
+// func findBounds8AVX2(lanes *byte, values *byte, vectorCount int)
+// Requires: AVX, AVX2
+TEXT ·findBounds8AVX2(SB), NOSPLIT, $0-24
+	MOVQ    lanes+0(FP), AX
+	MOVQ    values+8(FP), CX
+	MOVQ    vectorCount+16(FP), DX
+	VMOVDQU (CX), Y0
+	VMOVDQU (CX), Y1
+
+vector:
+	VMOVDQU (CX), Y2
+	VPMINUB Y2, Y0, Y0
+	VPMAXUB Y2, Y1, Y1
+	ADDQ    $0x20, CX
+	DECQ    DX
+	JNZ     vector
+	VMOVDQU Y0, (AX)
+	VMOVDQU Y1, 32(AX)
+	VZEROUPPER
+	RET
+
+// func findBounds16AVX2(lanes *uint16, values *uint16, vectorCount int)
+// Requires: AVX, AVX2
+TEXT ·findBounds16AVX2(SB), NOSPLIT, $0-24
+	MOVQ    lanes+0(FP), AX
+	MOVQ    values+8(FP), CX
+	MOVQ    vectorCount+16(FP), DX
+	VMOVDQU (CX), Y0
+	VMOVDQU (CX), Y1
+
+vector:
+	VMOVDQU (CX), Y2
+	VPMINUW Y2, Y0, Y0
+	VPMAXUW Y2, Y1, Y1
+	ADDQ    $0x20, CX
+	DECQ    DX
+	JNZ     vector
+	VMOVDQU Y0, (AX)
+	VMOVDQU Y1, 32(AX)
+	VZEROUPPER
+	RET
+
+// func findBounds32AVX2(lanes *uint32, values *uint32, vectorCount int)
+// Requires: AVX, AVX2
+TEXT ·findBounds32AVX2(SB), NOSPLIT, $0-24
+	MOVQ    lanes+0(FP), AX
+	MOVQ    values+8(FP), CX
+	MOVQ    vectorCount+16(FP), DX
+	VMOVDQU (CX), Y0
+	VMOVDQU (CX), Y1
+
+vector:
+	VMOVDQU (CX), Y2
+	VPMINUD Y2, Y0, Y0
+	VPMAXUD Y2, Y1, Y1
+	ADDQ    $0x20, CX
+	DECQ    DX
+	JNZ     vector
+	VMOVDQU Y0, (AX)
+	VMOVDQU Y1, 32(AX)
+	VZEROUPPER
+	RET

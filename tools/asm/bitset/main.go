@@ -57,6 +57,10 @@ func main() {
 	generateSelectRangeAVX512()
 	generateListRows()
 	generateAddLookupsAVX512()
+	generateSelectMembers(nibbleMask)
+	generateFindBounds("findBounds8AVX2", "byte", build.VPMINUB, build.VPMAXUB)
+	generateFindBounds("findBounds16AVX2", "uint16", build.VPMINUW, build.VPMAXUW)
+	generateFindBounds("findBounds32AVX2", "uint32", build.VPMINUD, build.VPMAXUD)
 	build.Generate()
 }
 

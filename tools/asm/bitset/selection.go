@@ -165,3 +165,58 @@ func generateListRowsAVX2() {
 	build.VZEROUPPER()
 	build.RET()
 }
+
+// generateSelectMembers looks up a byte of the CodeSet by each code's low nibble and highest bit, and tests the bit
+// that the other three select.
+func generateSelectMembers(nibbleMask operand.Mem) {
+	bitTable := declareLaneTable("bitOfNibble", func(nibble uint8) int { return 1 << (nibble % 8) })
+	highBit := declareLaneTable("highBit", func(uint8) int { return 0x80 })
+	build.TEXT("selectMembersAVX2", build.NOSPLIT, "func(set *uint64, codes *byte, members *[32]byte, wordCount int)")
+	build.Pragma("noescape")
+	set, codes, members := loadParameter("set"), loadParameter("codes"), loadParameter("members")
+	lowMembers, highMembers := build.YMM(), build.YMM()
+	build.VBROADCASTI128(operand.Mem{Base: members}, lowMembers)
+	build.VBROADCASTI128(operand.Mem{Base: members, Disp: laneSize}, highMembers)
+	bitsByNibble, highBits, nibbleBits := loadVector(bitTable), loadVector(highBit), loadVector(nibbleMask)
+	emitWordLoop(func(word reg.Register) {
+		build.PREFETCHT0(operand.Mem{Base: codes, Disp: prefetchDistance})
+		for half := range 2 {
+			vector := loadVector(operand.Mem{Base: codes, Disp: half * avx2VectorSize})
+			entries, highEntries, rowBits := build.YMM(), build.YMM(), build.GP32()
+			// VPSHUFB yields zero for an index with the highest bit.
+			build.VPSHUFB(vector, lowMembers, entries)
+			build.VPXOR(highBits, vector, highEntries)
+			build.VPSHUFB(highEntries, highMembers, highEntries)
+			build.VPOR(highEntries, entries, entries)
+			build.VPSRLQ(operand.U8(4), vector, vector)
+			build.VPAND(nibbleBits, vector, vector)
+			build.VPSHUFB(vector, bitsByNibble, vector)
+			build.VPAND(vector, entries, entries)
+			build.VPCMPEQB(vector, entries, entries)
+			build.VPMOVMSKB(entries, rowBits)
+			build.MOVL(rowBits, operand.Mem{Base: set, Index: word, Scale: wordSize, Disp: half * wordSize / 2})
+		}
+		build.ADDQ(operand.U8(2*avx2VectorSize), codes)
+	})
+	build.VZEROUPPER()
+	build.RET()
+}
+
+// generateFindBounds writes the least and the greatest element in each lane of vectorCount vectors.
+func generateFindBounds(name, elementType string, minimize, maximize func(...operand.Op)) {
+	build.TEXT(name, build.NOSPLIT, "func(lanes, values *"+elementType+", vectorCount int)")
+	build.Pragma("noescape")
+	lanes, values, remaining := loadParameter("lanes"), loadParameter("values"), loadParameter("vectorCount")
+	least, greatest := loadVector(operand.Mem{Base: values}), loadVector(operand.Mem{Base: values})
+	build.Label("vector")
+	vector := loadVector(operand.Mem{Base: values})
+	minimize(vector, least, least)
+	maximize(vector, greatest, greatest)
+	build.ADDQ(operand.U8(avx2VectorSize), values)
+	build.DECQ(remaining)
+	build.JNZ(operand.LabelRef("vector"))
+	build.VMOVDQU(least, operand.Mem{Base: lanes})
+	build.VMOVDQU(greatest, operand.Mem{Base: lanes, Disp: avx2VectorSize})
+	build.VZEROUPPER()
+	build.RET()
+}

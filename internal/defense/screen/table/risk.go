@@ -1,8 +1,6 @@
 package table
 
 import (
-	"slices"
-
 	"cirrus.example/cirrus/internal/numeric/bitset"
 )
 
@@ -39,8 +37,8 @@ type bucketCounts [2][bucketCount]uint32
 type bucketScale struct{ lowest, factor int }
 
 func newBucketScale(scores []uint16) bucketScale {
-	lowest := int(slices.Min(scores))
-	return bucketScale{lowest, (bucketCount<<16 - 1) / (int(slices.Max(scores)) - lowest + 1)}
+	lowest, highest := bitset.FindBounds(scores)
+	return bucketScale{int(lowest), (bucketCount<<16 - 1) / (int(highest-lowest) + 1)}
 }
 
 func (s bucketScale) findBucket(score uint16) int { return (int(score) - s.lowest) * s.factor >> 16 }

@@ -43,7 +43,8 @@ func TestFilterSkipsMostTilesAndNoCandidate(t *testing.T) {
 		pairs.index.loadCodes(pairs.classColumns, tileNumber)
 		pairs.index.loadClassCounts(pairs.countedRows, pairs.class)
 		for _, value := range scan.values {
-			rows := pairs.findRows(value)
+			pairs.groupRows([]classValue{value})
+			rows := pairs.groupedRows
 			pairs.candidates = nil
 			for _, large := range pairs.findLargeShares(&valueVisit{classValue: value, firstRank: pairs.index.firstRank}, rows) {
 				column := pairs.index.columns[tileNumber*bitset.TileSize+large.Index/256]

@@ -53,9 +53,9 @@ type pairScan struct {
 	partners    []partner
 	candidates  []valuePair
 	// The remaining fields are scratch space.
-	groupedRows          []uint32
-	selected, targetRows []uint64
-	largeShares          []bitset.LargeShare
+	selectedRows, groupedRows []uint32
+	selected, targetRows      []uint64
+	largeShares               []bitset.LargeShare
 }
 
 // valueVisit is a first value, with one bit for each tile in which to count its rows, from firstRank on.
@@ -159,24 +159,13 @@ func selectCodes(buffer []uint64, codes []byte, low, high int) []uint64 {
 // listVisits pairs the values of one column with all other columns or, if isExhaustive, with those
 // of a higher rank.
 func (s *pairScan) listVisits(values []classValue, isExhaustive bool) {
-	// maxSearchedValueCount is the number of vectorized searches that cost as much as one sort.
-	const maxSearchedValueCount = 16
-	isSorted := len(values) > maxSearchedValueCount
-	var ends codeCounts
-	if isSorted {
-		ends = s.groupRows(values[0].column)
-	}
+	ends := s.groupRows(values)
 	firstRank := s.index.firstRank
 	if isExhaustive {
 		firstRank += slices.Index(s.index.columns[firstRank:], values[0].column) + 1
 	}
 	for _, value := range values {
-		var rows []uint32
-		if end := int(ends[value.code]); isSorted {
-			rows = s.groupedRows[end-value.rowCount : end]
-		} else {
-			rows = s.findRows(value)
-		}
+		rows := s.groupedRows[int(ends[value.code])-value.rowCount:][:value.rowCount]
 		if tiles := s.selectTiles(value, rows, firstRank); tiles != 0 {
 			visit := valueVisit{classValue: value, firstRow: len(s.visitedRows), firstRank: firstRank, tiles: tiles}
 			s.visitedRows = append(s.visitedRows, rows...)
@@ -188,30 +177,29 @@ func (s *pairScan) listVisits(values []classValue, isExhaustive bool) {
 	}
 }
 
-// groupRows is a counting sort of the class into groupedRows. It returns the end of each code's run.
-func (s *pairScan) groupRows(column int) (next codeCounts) {
-	s.groupedRows = resizeBuffer(s.groupedRows, len(s.classRows))
+// groupRows sorts the rows of values, which belong to one column, into groupedRows. It returns the end of each
+// value's run, by its code.
+func (s *pairScan) groupRows(values []classValue) (next codeCounts) {
+	var members bitset.CodeSet
 	start := uint32(0)
-	grouped := s.groupedRows
-	for code, count := range s.getCounts(column, s.class) {
-		next[code] = start
-		start = start + count
+	for _, value := range values {
+		members.Add(byte(value.code))
+		next[value.code] = start
+		start += uint32(value.rowCount)
 	}
-	codes := s.classColumns[column]
-	for _, row := range s.classRows {
+	codes := s.classColumns[values[0].column]
+	s.selected = resizeBuffer(s.selected, len(s.classSet))
+	bitset.SelectMembers(s.selected, codes, &members)
+	bitset.Intersect(s.selected, s.selected, s.classSet)
+	s.selectedRows = bitset.ListRows(s.selectedRows, s.selected)
+	s.groupedRows = resizeBuffer(s.groupedRows, len(s.selectedRows))
+	grouped := s.groupedRows
+	for _, row := range s.selectedRows {
 		code := codes[row]
 		grouped[next[code]] = row
 		next[code]++
 	}
 	return next
-}
-
-// findRows returns the rows of value. The result is valid until the next call.
-func (s *pairScan) findRows(value classValue) []uint32 {
-	s.selected = selectCodes(s.selected, s.classColumns[value.column], value.code, value.code)
-	bitset.Intersect(s.selected, s.selected, s.classSet)
-	s.groupedRows = bitset.ListRows(s.groupedRows, s.selected)
-	return s.groupedRows
 }
 
 // collectCandidates counts the visits, one tile after another.
