@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/huff0"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/huffman"
 )
 
 // A compressed upload is a series of chunks, each about one column. A chunk is a 16-bit little-endian size and that many
@@ -22,7 +23,7 @@ const (
 )
 
 var (
-	chunkEncoders = sync.Pool{New: func() any { return &huff0.Scratch{Reuse: huff0.ReusePolicyNone} }}
+	chunkEncoders = sync.Pool{New: func() any { return new(chunkEncoder) }}
 	chunkDecoders = sync.Pool{New: func() any { return new(chunkDecoder) }}
 )
 
@@ -31,16 +32,14 @@ func getChunkSize(rowCount int) int { return min(max(rowCount, minChunkSize), ma
 // CompressUpload returns a smaller form of the content of an Upload, in a buffer from package bufferpool. It returns nil
 // if it would save less than a twentieth.
 func CompressUpload(content []byte, rowCount int) []byte {
-	scratch := chunkEncoders.Get().(*huff0.Scratch)
-	defer chunkEncoders.Put(scratch)
+	encoder := chunkEncoders.Get().(*chunkEncoder)
+	defer chunkEncoders.Put(encoder)
 	output := bufferpool.Get(len(content))[:0]
 	for chunk := range slices.Chunk(content, getChunkSize(rowCount)) {
-		coded, _, err := huff0.Compress4X(chunk, scratch)
+		coded := encoder.encodeChunk(chunk)
 		size := len(coded)
-		if errors.Is(err, huff0.ErrUseRLE) {
-			coded, size = chunk[:1], 1
-		} else if err != nil {
-			coded, size = chunk, 0
+		if size == 0 {
+			coded = chunk
 		}
 		if len(output)+chunkHeaderSize+len(coded) > len(content)-len(content)/20 {
 			bufferpool.Put(output)
@@ -49,6 +48,25 @@ func CompressUpload(content []byte, rowCount int) []byte {
 		output = append(binary.LittleEndian.AppendUint16(output, uint16(size)), coded...)
 	}
 	return output
+}
+
+type chunkEncoder struct {
+	scratch huff0.Scratch
+	coded   [2 * maxChunkSize]byte
+}
+
+// encodeChunk returns nil if chunk is to be sent as it is. The result is valid until the next call.
+func (e *chunkEncoder) encodeChunk(chunk []byte) []byte {
+	code, err := huffman.NewCode(chunk, &e.scratch)
+	if errors.Is(err, huff0.ErrUseRLE) {
+		return chunk[:1]
+	} else if err != nil {
+		return nil
+	}
+	if coded := code.EncodeBlock(e.coded[:], chunk); len(coded) < len(chunk) {
+		return coded
+	}
+	return nil
 }
 
 type chunkDecoder struct {

@@ -12,6 +12,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"cirrus.example/cirrus/internal/base/bufferpool"
+	"cirrus.example/cirrus/internal/format/huffman"
 )
 
 // A compressed file is:
@@ -63,7 +64,7 @@ type Compressor struct {
 // runModel is how one run is coded in every file.
 type runModel struct {
 	// code is nil if the run is kept as it is.
-	code     *huffmanCode
+	code     *huffman.Code
 	usesBase bool
 	// sampleSize is the size of the run from which the model was derived.
 	sampleSize int
@@ -141,11 +142,11 @@ func (c *Compressor) getModel(encoder *runEncoder, file []byte, run foundRun) *r
 			break
 		}
 		codes := encoder.unpackRun(file, run.packedRun, usesBase)
-		code, err := newHuffmanCode(codes, run.bitWidth, &encoder.scratch)
+		code, err := huffman.NewCompleteCode(codes, run.bitWidth, &encoder.scratch)
 		if err != nil {
 			continue
 		}
-		if coded := code.encodeBlock(encoder.coded[:], codes); coded != nil && len(coded) < bestSize {
+		if coded := code.EncodeBlock(encoder.coded[:], codes); coded != nil && len(coded) < bestSize {
 			model.code = code
 			model.usesBase = usesBase
 			bestSize = len(coded)
@@ -162,7 +163,7 @@ func (e *runEncoder) appendRun(output, file []byte, run packedRun, model *runMod
 	}
 	var content []byte
 	if model.code != nil {
-		content = model.code.encodeBlock(e.coded[:], e.unpackRun(file, run, run.baseDistance > 0))
+		content = model.code.EncodeBlock(e.coded[:], e.unpackRun(file, run, run.baseDistance > 0))
 	}
 	codedSize := len(content)
 	if codedSize == 0 || codedSize >= run.getSize() {

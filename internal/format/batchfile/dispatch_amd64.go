@@ -14,8 +14,6 @@ const blockSize = 64
 
 var hasAVX512 = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
 
-var hasBMI2 = cpu.X86.HasBMI2
-
 // AMD's processors before Zen 3, whose family is 25, run PEXT and PDEP in microcode.
 var hasFastBitExtraction = cpu.X86.HasBMI2 && (cpuid.CPU.VendorID == cpuid.Intel || cpuid.CPU.Family >= 25)
 
@@ -94,14 +92,4 @@ func unpackGroups(codes, packed []byte, bitWidth int) {
 	} else {
 		unpackGroupsPortable(codes, packed, bitWidth)
 	}
-}
-
-func encodeGroups(table *streamTable, output, symbols []byte) (writer bitWriter) {
-	if !hasBMI2 || len(symbols) == 0 {
-		return encodeGroupsPortable(table, output, symbols)
-	}
-	_ = output[len(symbols)*maxCodeLength/8+8] // The kernel checks no bounds.
-	writer.container, writer.bitCount, writer.size = encodeGroupsBMI2(
-		&output[0], &symbols[len(symbols)-1], &table[0], len(symbols)/symbolGroupSize)
-	return writer
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/cpu"
 )
 
 func TestKernelsMatchPortableCode(t *testing.T) {
@@ -23,22 +24,11 @@ func TestKernelsMatchPortableCode(t *testing.T) {
 		for _, features := range [][2]bool{{false, false}, {true, false}, {true, supportsAVX512}} {
 			hasAVX2 = features[0]
 			hasAVX512 = features[1]
-			hasFastBitExtraction = hasAVX2 && hasBMI2
+			hasFastBitExtraction = hasAVX2 && cpu.X86.HasBMI2
 			require.Equal(t, file, Encode(original))
 			decoded, err := Decode(tableSchema, file)
 			require.NoError(t, err)
 			require.Equal(t, original.Bytes(), decoded.Bytes())
 		}
 	}
-}
-
-func TestHuffmanKernelMatchesPortableCode(t *testing.T) {
-	if !hasBMI2 {
-		t.Skip("the processor lacks BMI2")
-	}
-	defer func() { hasBMI2 = true }()
-	file := newSkewedFile(20_001)
-	compressed := new(Compressor).Compress(file)
-	hasBMI2 = false
-	require.Equal(t, compressed, new(Compressor).Compress(file))
 }

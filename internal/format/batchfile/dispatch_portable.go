@@ -5,7 +5,6 @@ package batchfile
 var (
 	removeMissing = removeMissingPortable
 	insertMissing = insertMissingPortable
-	encodeGroups  = encodeGroupsPortable
 	packGroups    = packGroupsPortable
 	unpackGroups  = unpackGroupsPortable
 )

@@ -21,6 +21,3 @@ func packGroupsBMI2(packed *byte, codes *byte, groupCount int, bitWidth int, cod
 
 //go:noescape
 func unpackGroupsBMI2(codes *byte, packed *byte, groupCount int, bitWidth int, codeMask uint64)
-
-//go:noescape
-func encodeGroupsBMI2(output *byte, lastSymbol *byte, table *uint64, groupCount int) (container uint64, bitCount uint64, size int)

@@ -22,7 +22,6 @@ func main() {
 	generateInsertMissingAVX2()
 	generatePackGroups()
 	generateUnpackGroups()
-	generateEncodeGroups()
 	Generate()
 }
 

@@ -1,4 +1,6 @@
-package batchfile
+// Package huffman writes the four-stream Huffman blocks of Zstandard (RFC 8878, section 4.2), which package huff0
+// decodes. That package's encoder is slower, and counts the symbols of every block even when it reuses a table.
+package huffman
 
 import (
 	"bytes"
@@ -8,9 +10,6 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 )
-
-// This file writes the four-stream Huffman blocks of Zstandard (RFC 8878, section 4.2), which package
-// huff0 decodes. That package's encoder counts the symbols of every block even when it reuses a table.
 
 const (
 	streamCount = 4
@@ -26,25 +25,59 @@ const (
 	minBlockSize = 32
 )
 
-// huffmanCode has a code word for every symbol of its bit width, so it can code any block.
-type huffmanCode struct {
+// Code is immutable.
+type Code struct {
 	header []byte
 	// entries holds each symbol's code word above its length.
 	entries [256]uint16
 }
 
-// newHuffmanCode returns the code that suits the distribution of sample.
-func newHuffmanCode(sample []byte, bitWidth int, scratch *huff0.Scratch) (*huffmanCode, error) {
-	var counts [256]uint32
-	for _, symbol := range sample {
+// countSymbols spreads the symbols over four histograms, because the increments of one counter wait for each other.
+func countSymbols(symbols []byte) (counts [256]uint32) {
+	var parts [4][256]uint32
+	for ; len(symbols) >= 8; symbols = symbols[8:] {
+		group := (*[8]byte)(symbols)
+		parts[0][group[0]]++
+		parts[1][group[1]]++
+		parts[2][group[2]]++
+		parts[3][group[3]]++
+		parts[0][group[4]]++
+		parts[1][group[5]]++
+		parts[2][group[6]]++
+		parts[3][group[7]]++
+	}
+	for symbol := range counts {
+		counts[symbol] = parts[0][symbol] + parts[1][symbol] + parts[2][symbol] + parts[3][symbol]
+	}
+	for _, symbol := range symbols {
 		counts[symbol]++
 	}
+	return counts
+}
+
+// NewCode returns a code that has only the symbols of block. It returns huff0.ErrUseRLE if they are all equal.
+func NewCode(block []byte, scratch *huff0.Scratch) (*Code, error) {
+	counts := countSymbols(block)
+	return buildCode(&counts, scratch)
+}
+
+// NewCompleteCode returns a code that suits the distribution of sample, and has every symbol of bitWidth bits.
+func NewCompleteCode(sample []byte, bitWidth int, scratch *huff0.Scratch) (*Code, error) {
+	counts := countSymbols(sample)
 	for symbol := range 1 << bitWidth {
 		// The factor lets a short sample have code words of the maximum length.
 		counts[symbol] = 8*counts[symbol] + 1
 	}
+	code, err := buildCode(&counts, scratch)
+	if err != nil {
+		return nil, err
+	}
+	return code, code.verify(bitWidth, scratch)
+}
+
+func buildCode(counts *[256]uint32, scratch *huff0.Scratch) (*Code, error) {
 	scratch.TableLog = maxCodeLength
-	if err := scratch.BuildCTable(&counts); err != nil {
+	if err := scratch.BuildCTable(counts); err != nil {
 		return nil, err
 	}
 	header, err := scratch.AppendTable(nil)
@@ -55,27 +88,30 @@ func newHuffmanCode(sample []byte, bitWidth int, scratch *huff0.Scratch) (*huffm
 	scratch.TableBits(&lengths)
 
 	// The canonical order: the longest code words come first, each length in the order of its symbols.
-	code := &huffmanCode{header: header}
-	word := uint16(0)
-	for length := uint8(maxCodeLength); length > 0; length-- {
-		for symbol := range lengths {
-			if lengths[symbol] == length {
-				code.entries[symbol] = word<<lengthBits | uint16(length)
-				word++
-			}
-		}
-		word /= 2
+	var symbolCounts, nextWords [lengthMask + 1]uint16
+	for _, length := range &lengths {
+		symbolCounts[length]++
 	}
-	return code, code.verify(bitWidth, scratch)
+	for length := maxCodeLength - 1; length > 0; length-- {
+		nextWords[length] = (nextWords[length+1] + symbolCounts[length+1]) / 2
+	}
+	code := &Code{header: header}
+	for symbol, length := range &lengths {
+		if length > 0 {
+			code.entries[symbol] = nextWords[length]<<lengthBits | uint16(length)
+			nextWords[length]++
+		}
+	}
+	return code, nil
 }
 
 // verify checks every code word against the decoder, because a file that it cannot read would be lost.
-func (c *huffmanCode) verify(bitWidth int, scratch *huff0.Scratch) error {
+func (c *Code) verify(bitWidth int, scratch *huff0.Scratch) error {
 	symbols := make([]byte, len(c.entries))
 	for index := range symbols {
 		symbols[index] = byte(index % (1 << bitWidth))
 	}
-	block := c.encodeBlock(make([]byte, len(c.header)+2*len(symbols)), symbols)
+	block := c.EncodeBlock(make([]byte, len(c.header)+2*len(symbols)), symbols)
 	_, streams, err := huff0.ReadTable(block, scratch)
 	if err != nil {
 		return err
@@ -87,9 +123,9 @@ func (c *huffmanCode) verify(bitWidth int, scratch *huff0.Scratch) error {
 	return err
 }
 
-// encodeBlock returns a prefix of buffer, or nil if the format cannot hold the block. buffer must have
+// EncodeBlock returns a prefix of buffer, or nil if the format cannot hold the block. buffer must have
 // room for the header and maxCodeLength bits a symbol, and 64 bytes more.
-func (c *huffmanCode) encodeBlock(buffer, symbols []byte) []byte {
+func (c *Code) EncodeBlock(buffer, symbols []byte) []byte {
 	if len(symbols) < minBlockSize {
 		return nil
 	}
@@ -115,7 +151,7 @@ func (c *huffmanCode) encodeBlock(buffer, symbols []byte) []byte {
 // streamTable holds each symbol's code word in the highest bits, and its length in the lowest.
 type streamTable [256]uint64
 
-func (t *streamTable) load(code *huffmanCode) {
+func (t *streamTable) load(code *Code) {
 	for symbol, entry := range &code.entries {
 		length := uint64(entry & lengthMask)
 		t[symbol] = uint64(entry>>lengthBits)<<((64-length)%64) | length
