@@ -2,7 +2,11 @@
 
 package chain
 
-import "golang.org/x/sys/cpu"
+import (
+	"golang.org/x/sys/cpu"
+
+	"cirrus.example/cirrus/internal/base/simd"
+)
 
 func init() {
 	if cpu.X86.HasAVX2 {
@@ -11,5 +15,8 @@ func init() {
 		drawCells = drawCellsAVX2
 		lookUpFeatures = lookUpFeaturesAVX2
 		prefetchOperands = prefetchOperandsAMD64
+	}
+	if simd.HasAVX512 {
+		sumBlocks, searchFeatures = sumBlocksAVX512, searchFeaturesAVX512
 	}
 }

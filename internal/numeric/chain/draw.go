@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"cirrus.example/cirrus/internal/base/simd"
 )
 
 // These index the outputs of a number's nodes, in the order of listFunctions.
@@ -95,6 +97,9 @@ type program struct {
 	cellCodes     *cellTable
 	featureTables []featureTable
 	firstPair     int
+	// These are cellCodes and featureTables for searchFeatures.
+	cellTree   *searchTree
+	pairTables []simd.WordTable
 }
 
 func newProgram(step *Step, firstPair int) program {
@@ -120,8 +125,13 @@ func newProgram(step *Step, firstPair int) program {
 			p.nodes = append(p.nodes, nodeProgram{intercept: math.MinInt16})
 		}
 	}
+	if searchFeatures != nil {
+		p.cellTree, p.pairTables = newSearchTree(p.cellCodes), newPairTables(step.Features)
+	}
 	return p
 }
+
+var getIdentityTree = sync.OnceValue(func() *searchTree { return newSearchTree(getIdentityCells()) })
 
 var getIdentityCells = sync.OnceValue(func() *cellTable {
 	cellCodes := new(cellTable)
@@ -154,7 +164,7 @@ func (p *program) drawCodes(g *rowGroup, codes *[groupRowCount]byte) {
 	} else {
 		p.drawCategories(g)
 	}
-	p.lookUpCells(g, codes, p.cellCodes)
+	p.lookUpCells(g, codes, p.cellCodes, p.cellTree)
 }
 
 // loadCodes writes the features of at most groupRowCount given codes.
@@ -163,10 +173,15 @@ func (p *program) loadCodes(g *rowGroup, codes []byte) {
 		g.cells[row] = int16(code)
 	}
 	clear(g.cells[len(codes):])
-	p.lookUpCells(g, &g.codes, getIdentityCells())
+	p.lookUpCells(g, &g.codes, getIdentityCells(), getIdentityTree())
 }
 
-func (p *program) lookUpCells(g *rowGroup, codes *[groupRowCount]byte, cellCodes *cellTable) {
+func (p *program) lookUpCells(g *rowGroup, codes *[groupRowCount]byte, cellCodes *cellTable, cellTree *searchTree) {
+	if searchFeatures != nil {
+		features := g.features[p.firstPair:][:len(p.pairTables)+1]
+		searchFeatures(codes, &features[0], g.cells, cellTree, p.pairTables)
+		return
+	}
 	for index := range p.featureTables {
 		features := (*[pairsPerLookup]vector)(g.features[p.firstPair+index*pairsPerLookup:])
 		lookUpFeatures(codes, features, g.cells, cellCodes, &p.featureTables[index])

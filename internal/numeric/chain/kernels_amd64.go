@@ -18,3 +18,9 @@ func lookUpFeaturesAVX2(codes *[128]byte, features *[3][128]int16, cells *[128]i
 
 //go:noescape
 func prefetchOperandsAMD64(codes *[128]byte, noise *[128]int16, missingNoise *[128]int16)
+
+//go:noescape
+func sumBlocksAVX512(outputs *[128]int16, features [][128]int16, terms [][2]int32, intercept int16)
+
+//go:noescape
+func searchFeaturesAVX512(codes *[128]byte, features *[128]int16, cells *[128]int16, tree *[256]int16, tables [][2][256]byte)

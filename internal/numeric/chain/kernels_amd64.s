@@ -500,3 +500,344 @@ TEXT ·prefetchOperandsAMD64(SB), NOSPLIT, $0-24
 	PREFETCHT0 192(AX)
 	PREFETCHT0 255(AX)
 	RET
+
+// func sumBlocksAVX512(outputs *[128]int16, features [][128]int16, terms [][2]int32, intercept int16)
+// Requires: AVX, AVX512BW, AVX512F
+TEXT ·sumBlocksAVX512(SB), NOSPLIT, $0-58
+	MOVQ         outputs+0(FP), AX
+	MOVQ         features_base+8(FP), CX
+	MOVWLSX      intercept+56(FP), DX
+	VPBROADCASTW DX, Z0
+	VPBROADCASTW DX, Z1
+	VPBROADCASTW DX, Z2
+	VPBROADCASTW DX, Z3
+	MOVQ         terms_base+32(FP), DX
+	MOVQ         terms_len+40(FP), BX
+	LEAQ         (DX)(BX*8), BX
+	JMP          next_block
+
+blocks:
+	MOVQ         DX, DI
+	ADDQ         $0x08, DX
+	MOVL         (DI), SI
+	LEAQ         (DX)(SI*8), SI
+	VPBROADCASTD 4(DI), Z4
+	VMOVDQA64    Z4, Z5
+	VMOVDQA64    Z4, Z6
+	VMOVDQA64    Z4, Z7
+
+terms:
+	MOVL         (DX), DI
+	VPBROADCASTD 4(DX), Z8
+	VMOVDQU64    (CX)(DI*1), Z9
+	VPMADDUBSW   Z8, Z9, Z9
+	VPADDW       Z9, Z4, Z4
+	VMOVDQU64    64(CX)(DI*1), Z9
+	VPMADDUBSW   Z8, Z9, Z9
+	VPADDW       Z9, Z5, Z5
+	VMOVDQU64    128(CX)(DI*1), Z9
+	VPMADDUBSW   Z8, Z9, Z9
+	VPADDW       Z9, Z6, Z6
+	VMOVDQU64    192(CX)(DI*1), Z9
+	VPMADDUBSW   Z8, Z9, Z9
+	VPADDW       Z9, Z7, Z7
+	ADDQ         $0x08, DX
+	CMPQ         DX, SI
+	JB           terms
+	VPSRAW       $0x02, Z4, Z4
+	VPADDSW      Z4, Z0, Z0
+	VPSRAW       $0x02, Z5, Z5
+	VPADDSW      Z5, Z1, Z1
+	VPSRAW       $0x02, Z6, Z6
+	VPADDSW      Z6, Z2, Z2
+	VPSRAW       $0x02, Z7, Z7
+	VPADDSW      Z7, Z3, Z3
+
+next_block:
+	CMPQ      DX, BX
+	JB        blocks
+	VMOVDQU64 Z0, (AX)
+	VMOVDQU64 Z1, 64(AX)
+	VMOVDQU64 Z2, 128(AX)
+	VMOVDQU64 Z3, 192(AX)
+	VZEROUPPER
+	RET
+
+DATA lowBytes<>+0(SB)/8, $0x0e0c0a0806040200
+DATA lowBytes<>+8(SB)/8, $0x1e1c1a1816141210
+DATA lowBytes<>+16(SB)/8, $0x2e2c2a2826242220
+DATA lowBytes<>+24(SB)/8, $0x3e3c3a3836343230
+DATA lowBytes<>+32(SB)/8, $0x4e4c4a4846444240
+DATA lowBytes<>+40(SB)/8, $0x5e5c5a5856545250
+DATA lowBytes<>+48(SB)/8, $0x6e6c6a6866646260
+DATA lowBytes<>+56(SB)/8, $0x7e7c7a7876747270
+GLOBL lowBytes<>(SB), RODATA|NOPTR, $64
+
+DATA unpackOrder<>+0(SB)/8, $0x0706050403020100
+DATA unpackOrder<>+8(SB)/8, $0x2726252423222120
+DATA unpackOrder<>+16(SB)/8, $0x0f0e0d0c0b0a0908
+DATA unpackOrder<>+24(SB)/8, $0x2f2e2d2c2b2a2928
+DATA unpackOrder<>+32(SB)/8, $0x1716151413121110
+DATA unpackOrder<>+40(SB)/8, $0x3736353433323130
+DATA unpackOrder<>+48(SB)/8, $0x1f1e1d1c1b1a1918
+DATA unpackOrder<>+56(SB)/8, $0x3f3e3d3c3b3a3938
+GLOBL unpackOrder<>(SB), RODATA|NOPTR, $64
+
+// func searchFeaturesAVX512(codes *[128]byte, features *[128]int16, cells *[128]int16, tree *[256]int16, tables [][2][256]byte)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI
+TEXT ·searchFeaturesAVX512(SB), NOSPLIT, $0-56
+	MOVQ         codes+0(FP), AX
+	MOVQ         features+8(FP), CX
+	MOVQ         cells+16(FP), DX
+	MOVQ         tree+24(FP), BX
+	MOVL         $0x00010001, SI
+	VPBROADCASTD SI, Z0
+	MOVL         $0x00400040, SI
+	VPBROADCASTD SI, Z1
+	VMOVDQU64    Z0, Z2
+	VMOVDQU64    (DX), Z3
+	VMOVDQU64    Z0, Z4
+	VMOVDQU64    64(DX), Z5
+	VMOVDQU64    Z0, Z6
+	VMOVDQU64    128(DX), Z7
+	VMOVDQU64    Z0, Z8
+	VMOVDQU64    192(DX), Z9
+	VMOVDQU64    (BX), Z10
+	VMOVDQU64    Z2, Z11
+	VPERMW       Z10, Z2, Z11
+	VPCMPW       $0x05, Z11, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z11
+	VPERMW       Z10, Z4, Z11
+	VPCMPW       $0x05, Z11, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z11
+	VPERMW       Z10, Z6, Z11
+	VPCMPW       $0x05, Z11, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z11
+	VPERMW       Z10, Z8, Z11
+	VPCMPW       $0x05, Z11, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    (BX), Z10
+	VMOVDQU64    Z2, Z11
+	VPERMW       Z10, Z2, Z11
+	VPCMPW       $0x05, Z11, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z11
+	VPERMW       Z10, Z4, Z11
+	VPCMPW       $0x05, Z11, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z11
+	VPERMW       Z10, Z6, Z11
+	VPCMPW       $0x05, Z11, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z11
+	VPERMW       Z10, Z8, Z11
+	VPCMPW       $0x05, Z11, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    (BX), Z10
+	VMOVDQU64    Z2, Z11
+	VPERMW       Z10, Z2, Z11
+	VPCMPW       $0x05, Z11, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z11
+	VPERMW       Z10, Z4, Z11
+	VPCMPW       $0x05, Z11, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z11
+	VPERMW       Z10, Z6, Z11
+	VPCMPW       $0x05, Z11, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z11
+	VPERMW       Z10, Z8, Z11
+	VPCMPW       $0x05, Z11, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    (BX), Z10
+	VMOVDQU64    Z2, Z11
+	VPERMW       Z10, Z2, Z11
+	VPCMPW       $0x05, Z11, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z11
+	VPERMW       Z10, Z4, Z11
+	VPCMPW       $0x05, Z11, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z11
+	VPERMW       Z10, Z6, Z11
+	VPCMPW       $0x05, Z11, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z11
+	VPERMW       Z10, Z8, Z11
+	VPCMPW       $0x05, Z11, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    (BX), Z10
+	VMOVDQU64    Z2, Z11
+	VPERMW       Z10, Z2, Z11
+	VPCMPW       $0x05, Z11, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z11
+	VPERMW       Z10, Z4, Z11
+	VPCMPW       $0x05, Z11, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z11
+	VPERMW       Z10, Z6, Z11
+	VPCMPW       $0x05, Z11, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z11
+	VPERMW       Z10, Z8, Z11
+	VPCMPW       $0x05, Z11, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    64(BX), Z10
+	VMOVDQU64    Z2, Z11
+	VPERMW       Z10, Z2, Z11
+	VPCMPW       $0x05, Z11, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z11
+	VPERMW       Z10, Z4, Z11
+	VPCMPW       $0x05, Z11, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z11
+	VPERMW       Z10, Z6, Z11
+	VPCMPW       $0x05, Z11, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z11
+	VPERMW       Z10, Z8, Z11
+	VPCMPW       $0x05, Z11, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    128(BX), Z10
+	VMOVDQU64    192(BX), Z11
+	VMOVDQU64    Z2, Z12
+	VPERMI2W     Z11, Z10, Z12
+	VPCMPW       $0x05, Z12, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z12
+	VPERMI2W     Z11, Z10, Z12
+	VPCMPW       $0x05, Z12, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z12
+	VPERMI2W     Z11, Z10, Z12
+	VPCMPW       $0x05, Z12, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z12
+	VPERMI2W     Z11, Z10, Z12
+	VPCMPW       $0x05, Z12, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    256(BX), Z10
+	VMOVDQU64    320(BX), Z11
+	VMOVDQU64    384(BX), Z12
+	VMOVDQU64    448(BX), Z13
+	VMOVDQU64    Z2, Z14
+	VPTESTNMW    Z1, Z2, K1
+	VPTESTMW     Z1, Z2, K2
+	VPERMI2W     Z11, Z10, K1, Z14
+	VPERMI2W     Z13, Z12, K2, Z14
+	VPCMPW       $0x05, Z14, Z3, K1
+	VPADDW       Z2, Z2, Z2
+	VPADDW       Z0, Z2, K1, Z2
+	VMOVDQU64    Z4, Z3
+	VPTESTNMW    Z1, Z4, K1
+	VPTESTMW     Z1, Z4, K2
+	VPERMI2W     Z11, Z10, K1, Z3
+	VPERMI2W     Z13, Z12, K2, Z3
+	VPCMPW       $0x05, Z3, Z5, K1
+	VPADDW       Z4, Z4, Z4
+	VPADDW       Z0, Z4, K1, Z4
+	VMOVDQU64    Z6, Z3
+	VPTESTNMW    Z1, Z6, K1
+	VPTESTMW     Z1, Z6, K2
+	VPERMI2W     Z11, Z10, K1, Z3
+	VPERMI2W     Z13, Z12, K2, Z3
+	VPCMPW       $0x05, Z3, Z7, K1
+	VPADDW       Z6, Z6, Z6
+	VPADDW       Z0, Z6, K1, Z6
+	VMOVDQU64    Z8, Z3
+	VPTESTNMW    Z1, Z8, K1
+	VPTESTMW     Z1, Z8, K2
+	VPERMI2W     Z11, Z10, K1, Z3
+	VPERMI2W     Z13, Z12, K2, Z3
+	VPCMPW       $0x05, Z3, Z9, K1
+	VPADDW       Z8, Z8, Z8
+	VPADDW       Z0, Z8, K1, Z8
+	VMOVDQU64    lowBytes<>+0(SB), Z0
+	VPERMI2B     Z4, Z2, Z0
+	VMOVDQU64    Z0, (AX)
+	VMOVDQU64    unpackOrder<>+0(SB), Z1
+	VPERMB       Z0, Z1, Z0
+	VPMOVB2M     Z0, K2
+	KNOTQ        K2, K1
+	VMOVDQU64    lowBytes<>+0(SB), Z1
+	VPERMI2B     Z8, Z6, Z1
+	VMOVDQU64    Z1, 64(AX)
+	VMOVDQU64    unpackOrder<>+0(SB), Z2
+	VPERMB       Z1, Z2, Z1
+	VPMOVB2M     Z1, K4
+	KNOTQ        K4, K3
+	MOVQ         tables_base+32(FP), AX
+	MOVQ         tables_len+40(FP), DX
+	JMP          next_pair
+
+pairs:
+	VMOVDQU64  Z0, Z2
+	VMOVDQU64  (AX), Z3
+	VPERMI2B   64(AX), Z3, K1, Z2
+	VMOVDQU64  128(AX), Z3
+	VPERMI2B   192(AX), Z3, K2, Z2
+	VMOVDQU64  Z0, Z3
+	VMOVDQU64  256(AX), Z4
+	VPERMI2B   320(AX), Z4, K1, Z3
+	VMOVDQU64  384(AX), Z4
+	VPERMI2B   448(AX), Z4, K2, Z3
+	VPUNPCKLBW Z3, Z2, Z4
+	VPUNPCKHBW Z3, Z2, Z2
+	VMOVDQU64  Z4, (CX)
+	VMOVDQU64  Z2, 64(CX)
+	VMOVDQU64  Z1, Z2
+	VMOVDQU64  (AX), Z3
+	VPERMI2B   64(AX), Z3, K3, Z2
+	VMOVDQU64  128(AX), Z3
+	VPERMI2B   192(AX), Z3, K4, Z2
+	VMOVDQU64  Z1, Z3
+	VMOVDQU64  256(AX), Z4
+	VPERMI2B   320(AX), Z4, K3, Z3
+	VMOVDQU64  384(AX), Z4
+	VPERMI2B   448(AX), Z4, K4, Z3
+	VPUNPCKLBW Z3, Z2, Z4
+	VPUNPCKHBW Z3, Z2, Z2
+	VMOVDQU64  Z4, 128(CX)
+	VMOVDQU64  Z2, 192(CX)
+	ADDQ       $0x00000200, AX
+	ADDQ       $0x00000100, CX
+
+next_pair:
+	DECQ DX
+	JGE  pairs
+	VZEROUPPER
+	RET

@@ -27,6 +27,8 @@ func main() {
 	emitDrawCells()
 	emitLookUpFeatures()
 	emitPrefetchOperands()
+	emitSumBlocksAVX512()
+	emitSearchFeatures()
 	Generate()
 }
 

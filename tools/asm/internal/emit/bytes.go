@@ -18,7 +18,19 @@ const (
 func SumByteBlocks(
 	vectors reg.Register, name string, headerSize int, finishBlock func(header operand.Mem, sums []reg.VecVirtual),
 ) {
-	const registerSize = 32
+	SumByteBlocksIn(build.YMM, vectors, name, headerSize, finishBlock)
+}
+
+// SumByteBlocksIn is SumByteBlocks in the registers of newRegister.
+func SumByteBlocksIn(
+	newRegister func() reg.VecVirtual, vectors reg.Register, name string, headerSize int,
+	finishBlock func(header operand.Mem, sums []reg.VecVirtual),
+) {
+	registerSize, copyRegister, loadRegister := int(newRegister().Size()), build.VMOVDQA, build.VMOVDQU
+	if registerSize == ZMMSize {
+		copyRegister = func(source, target operand.Op) { build.VMOVDQA64(source, target) }
+		loadRegister = func(source, target operand.Op) { build.VMOVDQU64(source, target) }
+	}
 	term := operand.Mem{Base: build.Load(build.Param(name).Base(), build.GP64())}
 	end, blockEnd := build.Load(build.Param(name).Len(), build.GP64()), build.GP64()
 	build.LEAQ(term.Idx(end, ByteTermSize), end)
@@ -32,19 +44,19 @@ func SumByteBlocks(
 	build.LEAQ(term.Idx(blockEnd, ByteTermSize), blockEnd)
 	sums := make([]reg.VecVirtual, ByteVectorSize/registerSize)
 	for index := range sums {
-		if sums[index] = build.YMM(); index == 0 {
+		if sums[index] = newRegister(); index == 0 {
 			build.VPBROADCASTD(header.Offset(4), sums[0])
 		} else {
-			build.VMOVDQA(sums[0], sums[index])
+			copyRegister(sums[0], sums[index])
 		}
 	}
 	build.Label("terms")
-	offset, weights := build.GP64(), build.YMM()
+	offset, weights := build.GP64(), newRegister()
 	build.MOVL(term, offset.As32())
 	build.VPBROADCASTD(term.Offset(4), weights)
 	for index, sum := range sums {
-		products := build.YMM()
-		build.VMOVDQU(operand.Mem{Base: vectors, Index: offset, Scale: 1, Disp: index * registerSize}, products)
+		products := newRegister()
+		loadRegister(operand.Mem{Base: vectors, Index: offset, Scale: 1, Disp: index * registerSize}, products)
 		build.VPMADDUBSW(weights, products, products)
 		build.VPADDW(products, sum, sum)
 	}
