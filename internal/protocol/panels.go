@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/format/check"
+	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
 )
 
@@ -96,8 +97,9 @@ type Assignment struct {
 	ContentDigest digest.Digest
 	// CheckCount is the number of reference checks that the release froze.
 	CheckCount int
-	// Summary is the input of screen.Reference.MeasureSummary. Without one, the validator scores the file.
-	Summary    []byte
+	// Summary is the input of screen.Reference.MeasureSummary. Without one, the validator scores the file. It is
+	// valid until the stream's next frame is received.
+	Summary    codec.BorrowedBytes
 	FileDigest digest.Digest
 	FileSize   int64
 	// Source is the address of the inviting node, which usually has the file in memory.

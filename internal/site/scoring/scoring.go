@@ -171,6 +171,7 @@ func (v *validator) serveStream(ctx context.Context, stream *rpc.Stream) error {
 			answer(ctx, func(context.Context, *protocol.Assignment) (Measurement, error) { return measurement, nil })
 			continue
 		}
+		assignment.Summary = slices.Clone(assignment.Summary)
 		answerContext, cancelAnswer := context.WithCancel(ctx)
 		cancelFunctions.Store(assignment.Sequence, &cancelAnswer)
 		tasks.Go(func() {

@@ -130,6 +130,27 @@ func TestScoresSignTheSummaryThatTheNodeSent(t *testing.T) {
 	}
 }
 
+func TestSlowScoreKeepsItsSummaryWhileLaterFramesArrive(t *testing.T) {
+	e := startPanelNodes(t, 1, 7)
+	slowSummary, isLaterDecided := bytes.Repeat([]byte("slow"), 5000), make(chan struct{})
+	e.connectSites(e.Sites, func(_ *coordinatortest.Site, assignment protocol.Assignment) bool {
+		if len(assignment.Summary) == len(slowSummary) {
+			select {
+			case <-isLaterDecided:
+			case <-t.Context().Done():
+			}
+		}
+		return true
+	}, e.nodes[0])
+	e.registerRelease(0, "slow", slowSummary)
+	e.registerRelease(0, "later", bytes.Repeat([]byte("later"), 1000))
+	e.requireVerdict("later", protocol.StateAccepted)
+	close(isLaterDecided)
+	for _, score := range e.requireVerdict("slow", protocol.StateAccepted).Scores {
+		require.Equal(t, digest.Sum(slowSummary), score.SummaryDigest)
+	}
+}
+
 func TestHedgesCoverSilentValidators(t *testing.T) {
 	e := startPanelNodes(t, 1, 9)
 	validators := e.registerRelease(0, "batch", nil)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 
+	"cirrus.example/cirrus/internal/base/bufferpool"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -76,15 +77,20 @@ func (g *Generator) Sample(seed [32]byte, rowCount int) *batch.Batch {
 		g.stored.Transport.MoveRows(rows.Columns)
 	}
 	rows.SolveEquations(g.stored.Equations)
+	logits := logitBuffers.Get()
+	defer logitBuffers.Put(logits)
 	for index, model := range g.listLabelModels() {
 		if model != nil {
 			projected, columns := g.projections[index].Schema, schema.SelectColumns(g.projections[index], rows.Columns)
-			softlabel.DrawLabels(columns[projected.LabelIndex()], model.ComputeLogits(columns), projected.ClassCount(),
+			*logits = model.FillLogits(*logits, columns)
+			softlabel.DrawLabels(columns[projected.LabelIndex()], *logits, projected.ClassCount(),
 				softlabel.DeriveSeed(seed, index))
 		}
 	}
 	return rows
 }
+
+var logitBuffers bufferpool.Scratch[[]int32]
 
 // Marshal returns the encoding that Load reads.
 func (g *Generator) Marshal() []byte {

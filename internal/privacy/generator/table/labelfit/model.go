@@ -145,9 +145,15 @@ func (m *Model) Validate(tableSchema *schema.Schema) error {
 }
 
 // ComputeLogits returns one logit for each class of each row, row by row, in the units of softlabel.
-func (m *Model) ComputeLogits(columns [][]byte) []int32 {
+func (m *Model) ComputeLogits(columns [][]byte) []int32 { return m.FillLogits(nil, columns) }
+
+// FillLogits is ComputeLogits in the memory of buffer, if that is large enough.
+func (m *Model) FillLogits(buffer []int32, columns [][]byte) []int32 {
 	classCount := len(m.Intercepts)
-	logits := slices.Repeat(m.Intercepts, len(columns[0]))
+	logits := slices.Grow(buffer[:0], classCount*len(columns[0]))[:classCount*len(columns[0])]
+	for size := copy(logits, m.Intercepts); size < len(logits); size *= 2 {
+		copy(logits[size:], logits[:size])
+	}
 	firstClass := classCount - labelmodel.CountLogits(classCount)
 	squareSums := make([]int64, codesum.SliceSize)
 	m.Table.VisitSums(columns, func(start, end int, sums codesum.Sums) {
