@@ -12,12 +12,15 @@ import (
 	"cirrus.example/cirrus/internal/transport/mux"
 )
 
+// getPolicy does not wait until the newest state is acknowledged, because every new panel waits for this call.
 func (s *Server) getPolicy(ctx context.Context, _ protocol.Peer, eventIndex uint64) (protocol.Policy, error) {
-	return readLinearizable(
-		ctx,
-		s,
-		func(store kv.Reader) (protocol.Policy, error) { return ledger.GetPolicy(store, eventIndex) },
-	)
+	if err := s.replica.WaitForReadIndex(ctx); err != nil {
+		return protocol.Policy{}, err
+	}
+	hasEvent := func(store kv.Reader) bool { return ledger.GetTrailHead(store).EventCount > eventIndex }
+	return readEarliest(ctx, s, hasEvent, func(store kv.Reader) (protocol.Policy, error) {
+		return ledger.GetPolicy(store, eventIndex)
+	})
 }
 
 // claimPanels needs no read index. A deposed leader can only make a node run a panel that has ended,
