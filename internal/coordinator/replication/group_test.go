@@ -52,8 +52,10 @@ type testMember struct {
 	// applyGate blocks the replica's goroutine while it is locked, as a stalled disk would.
 	applyGate     sync.RWMutex
 	snapshotCount atomic.Int32
-	runError      atomic.Pointer[error]
-	hasSlowLink   bool
+	// prefetchedCommands is a set of strings.
+	prefetchedCommands sync.Map
+	runError           atomic.Pointer[error]
+	hasSlowLink        bool
 }
 
 type testGroup struct {
@@ -151,6 +153,7 @@ func (g *testGroup) makeConfig(member *testMember) Config {
 			ListStorageNodes: func(kv.Reader) (current, targets []protocol.Node) {
 				return []protocol.Node{g.storageNode}, []protocol.Node{g.storageNode}
 			},
+			Prefetch: func(command []byte) { member.prefetchedCommands.Store(string(command), nil) },
 			Apply: func(state kv.ReadWriter, command []byte) any {
 				member.applyGate.RLock()
 				defer member.applyGate.RUnlock()

@@ -57,6 +57,11 @@ func TestRollingRestartCopiesOnlyTheLog(t *testing.T) {
 		group.startMember(member)
 		group.waitForCommandCount(member, count)
 		require.Zero(t, member.snapshotCount.Load())
+		prefetchedCount := uint64(0)
+		for range member.prefetchedCommands.Range {
+			prefetchedCount++
+		}
+		require.Equal(t, count, prefetchedCount, "copied entries are prefetched too")
 	}
 }
 

@@ -192,6 +192,7 @@ func (n *Node) receiveEntries(chunk *CopyChunk) {
 	}
 	switch {
 	case copier.state == nil:
+		n.prefetchEntries(copier.entries)
 		n.log.update(true, appendEntries)
 	case isComplete:
 		// The source's unapplied entries may be acknowledged, so the old log stays until they have arrived.
