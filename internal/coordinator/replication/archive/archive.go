@@ -60,6 +60,8 @@ type Archive struct {
 	nextScrubTime      time.Time
 	nextCompactionTime time.Time
 	minCommandBytes    int64
+	// rank is the last protocol.RelayAdvice.Rank from the leader.
+	rank int
 	// task is nil unless a scrub or a compaction runs.
 	task *maintenanceTask
 	// published is nil while the file is being verified.
@@ -140,6 +142,7 @@ func (a *Archive) copyChanges(ctx context.Context) (time.Duration, error) {
 	if isAccepted, err := a.acceptor.AcceptResponse(request, response); !isAccepted {
 		return pollInterval, err
 	}
+	a.rank = response.Relay.Rank
 	// The log may have grown during a slow transfer.
 	if response.NeedsSnapshot || response.HasMore || time.Since(startTime) > idleTimeout {
 		a.currentTime.Store(nil)

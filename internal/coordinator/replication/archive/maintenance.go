@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,7 +18,7 @@ import (
 // compactionPauseTimeout limits the copying between two polls.
 const compactionPauseTimeout = 2 * time.Second
 
-// maintenanceTask is a scrub or a compaction. It runs beside the polls, because it falls due on every node
+// maintenanceTask is a scrub or a compaction. It runs beside the polls, because it may fall due on many nodes
 // at once, and no command is acknowledged while most archives do not poll.
 type maintenanceTask struct {
 	cancel context.CancelFunc
@@ -64,8 +65,15 @@ func (a *Archive) isMaintenanceDue() bool {
 }
 
 func (a *Archive) isCompactionDue() bool {
-	return a.file.size-a.file.snapshotSize >= max(a.minCommandBytes, a.file.snapshotSize) &&
-		time.Now().After(a.nextCompactionTime)
+	maxCommandBytes := staggerSize(max(a.minCommandBytes, a.file.snapshotSize), a.rank)
+	return a.file.size-a.file.snapshotSize >= maxCommandBytes && time.Now().After(a.nextCompactionTime)
+}
+
+// staggerSize adds up to half of size. All archives grow alike, and would otherwise download their snapshots from
+// the leader at once. Multiples of the golden ratio spread any number of ranks evenly.
+func staggerSize(size int64, rank int) int64 {
+	_, fraction := math.Modf(float64(rank) * math.Phi)
+	return size + int64(fraction*float64(size)/2)
 }
 
 // advanceMaintenance finishes or starts a task. It requires isMaintenanceDue, and that the log of the

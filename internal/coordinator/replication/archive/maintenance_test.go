@@ -115,7 +115,7 @@ func newPause() (pause func(context.Context), started <-chan struct{}, resume fu
 	return pause, startSignal, func() { close(resumeSignal) }
 }
 
-// Every archive reaches the size for a new snapshot at the same entry, and the leader waits for no silent one.
+// Many archives may download a snapshot at once, and the leader waits for no silent one.
 func TestArchiveSyncsCommandsWhileItDownloadsASnapshot(t *testing.T) {
 	t.Parallel()
 	pause, started, resume := newPause()
@@ -139,6 +139,22 @@ func TestArchiveSyncsCommandsWhileItDownloadsASnapshot(t *testing.T) {
 	expected := a.file.extent
 	require.NoError(t, a.file.load())
 	require.Equal(t, expected, a.file.extent)
+}
+
+func TestCompactionsOfDifferentRanksFallDueApart(t *testing.T) {
+	const nodeCount, stepSize = 15, 16 << 20
+	dueRanks := map[int]bool{}
+	for size := int64(minCommandBytes); size <= minCommandBytes*3/2; size += stepSize {
+		previousCount := len(dueRanks)
+		for rank := 1; rank <= nodeCount; rank++ {
+			a := &Archive{minCommandBytes: minCommandBytes, rank: rank}
+			if a.file.size = size; a.isCompactionDue() {
+				dueRanks[rank] = true
+			}
+		}
+		require.LessOrEqual(t, len(dueRanks), previousCount+1, "at %d bytes", size)
+	}
+	require.Len(t, dueRanks, nodeCount)
 }
 
 func TestArchiveSyncsCommandsDuringAScrub(t *testing.T) {
