@@ -22,6 +22,8 @@ const (
 
 // SealLimits bound the next tile.
 type SealLimits struct {
+	// MinStart is the End of a tile that is planned but not yet sealed, or zero.
+	MinStart uint64
 	// End is the highest End of the tile.
 	End uint64
 	// MinRecordCount is the fewest records of a tile that has not reached the size limit.
@@ -55,7 +57,7 @@ type sealPlanner struct {
 // PlanSeal returns the next tile of kind and the command that seals it, or nil if none is due.
 func PlanSeal(store kv.Reader, kind protocol.TileKind, limits SealLimits) (*tile.Tile, SealTile) {
 	s := findSequence(kind)
-	planned := &tile.Tile{Kind: kind, Start: GetSealedEnd(store, kind)}
+	planned := &tile.Tile{Kind: kind, Start: max(limits.MinStart, GetSealedEnd(store, kind))}
 	command := SealTile{Kind: kind, Start: planned.Start}
 	end := min(limits.End, GetSealableEnd(store, kind))
 	if end < planned.Start+uint64(limits.MinRecordCount) {

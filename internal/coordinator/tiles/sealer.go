@@ -4,10 +4,12 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/base/kv"
@@ -25,6 +27,10 @@ const (
 	minSealRate      = 4000
 	sealRateFactor   = 1.5
 	sealRateInterval = 2 * time.Second
+	// maxConcurrentSealCount applies to each kind. At 150,000 releases a minute, the events fill 8 tiles a second, and
+	// writing, verifying and committing one takes up to 0.7 s.
+	maxConcurrentSealCount = 6
+	applyPollInterval      = 10 * time.Millisecond
 )
 
 // SealPolicy says when the leader seals records into tiles.
@@ -85,36 +91,56 @@ func (s *Sealer) sealRecords(ctx context.Context, kind protocol.TileKind, limite
 	defer unsealedRecords.DeleteLabelValues(string(kind))
 	logLimit := rate.Sometimes{Interval: time.Minute}
 	var checkedRevision uint64
-	for {
-		end := s.countRecords(kind)
-		if rpc.Sleep(ctx, s.Policy.Delay) != nil {
+	// The records of the next round age while those of this one are sealed.
+	for nextEnd, nextTime := s.countRecords(kind), time.Now(); ; {
+		if rpc.Sleep(ctx, time.Until(nextTime.Add(s.Policy.Delay))) != nil || ctx.Err() != nil {
 			return
 		}
+		end := nextEnd
+		nextEnd, nextTime = s.countRecords(kind), time.Now()
 		if kind == protocol.TileLayouts {
 			if err := s.replaceAbandonedTiles(ctx, &checkedRevision); err != nil && ctx.Err() == nil {
 				logLimit.Do(func() { slog.Warn("an abandoned tile of layouts was not rebuilt", "error", err) })
 			}
 		}
-		for isSealed := true; isSealed; {
-			var err error
-			if isSealed, err = s.sealTile(ctx, kind, end, limiter); err != nil && ctx.Err() == nil {
-				logLimit.Do(func() { slog.Warn("a seal failed and will be retried", "kind", kind, "error", err) })
-			}
+		if err := s.sealTiles(ctx, kind, end, limiter); err != nil && ctx.Err() == nil {
+			logLimit.Do(func() { slog.Warn("a seal failed and will be retried", "kind", kind, "error", err) })
 		}
 	}
 }
 
-// sealTile seals the next tile before end, if one is due. After a failure at any step the ledger has
-// its records, and the storage nodes collect the shards.
-func (s *Sealer) sealTile(
-	ctx context.Context, kind protocol.TileKind, end uint64, limiter *rate.Limiter,
-) (isSealed bool, err error) {
+// sealTiles seals the tiles before end that are due, up to the first failure. After a failure at any step the ledger
+// has the records, and the storage nodes collect the shards.
+func (s *Sealer) sealTiles(ctx context.Context, kind protocol.TileKind, end uint64, limiter *rate.Limiter) error {
+	var seals errgroup.Group
+	seals.SetLimit(maxConcurrentSealCount)
+	var hasFailed atomic.Bool
+	previousDone := make(chan struct{})
+	close(previousDone)
+	for start := uint64(0); !hasFailed.Load(); {
+		planned, command := s.planSeal(kind, start, end)
+		if planned == nil {
+			break
+		}
+		predecessorDone, done := previousDone, make(chan struct{})
+		start, previousDone = command.End, done
+		seals.Go(func() error {
+			defer close(done)
+			err := s.sealTile(ctx, planned, command, predecessorDone, limiter)
+			if err != nil {
+				hasFailed.Store(true)
+			}
+			return err
+		})
+	}
+	return seals.Wait()
+}
+
+func (s *Sealer) planSeal(kind protocol.TileKind, start, end uint64) (planned *tile.Tile, command ledger.SealTile) {
 	limits := ledger.SealLimits{
-		End: end, MinRecordCount: s.Policy.MinRecordCount,
+		MinStart: start, End: end, MinRecordCount: s.Policy.MinRecordCount,
 		MinPendingTimeMs: time.Now().Add(-maxPendingDelay).UnixMilli(),
 	}
-	var planned *tile.Tile
-	var command ledger.SealTile
 	s.ViewLedger(func(store kv.Reader) {
 		unsealedCount := ledger.GetSealableEnd(store, kind) - ledger.GetSealedEnd(store, kind)
 		unsealedRecords.WithLabelValues(string(kind)).Set(float64(unsealedCount))
@@ -122,16 +148,37 @@ func (s *Sealer) sealTile(
 			planned, command = ledger.PlanSeal(store, kind, limits)
 		}
 	})
-	if planned == nil {
-		return false, nil
-	}
+	return planned, command
+}
+
+// sealTile returns nil without a seal if that of the preceding tile, which closes predecessorDone, has failed.
+func (s *Sealer) sealTile(
+	ctx context.Context, planned *tile.Tile, command ledger.SealTile, predecessorDone <-chan struct{},
+	limiter *rate.Limiter,
+) (err error) {
 	if command.Layout, err = s.Store.WriteFile(ctx, planned.Encode()); err != nil {
-		return false, err
+		return err
+	}
+	if !s.waitForPredecessor(&command, predecessorDone) {
+		return nil
 	}
 	// The wait comes last, so that the seals of different kinds reach the log apart.
 	if err := limiter.WaitN(ctx, len(planned.Records)); err != nil {
-		return false, err
+		return err
 	}
-	err = s.Propose(ctx, command)
-	return err == nil, err
+	return s.Propose(ctx, command)
+}
+
+// waitForPredecessor reports whether this replica has applied the seals before command. Their acknowledgment, which
+// predecessorDone follows, takes several times as long.
+func (s *Sealer) waitForPredecessor(command *ledger.SealTile, predecessorDone <-chan struct{}) (isApplied bool) {
+	for isDone := false; !isDone && !isApplied; {
+		select {
+		case <-predecessorDone:
+			isDone = true
+		case <-time.After(applyPollInterval):
+		}
+		s.ViewLedger(func(store kv.Reader) { isApplied = ledger.GetSealedEnd(store, command.Kind) >= command.Start })
+	}
+	return isApplied
 }
