@@ -33,6 +33,12 @@ type LostFile struct {
 // LostFileReason is that of the recall of a lost batch.
 const LostFileReason = "its file was lost"
 
+// DescribeRefusedHolder tells the operator how to reach the shards of the named storage node.
+func DescribeRefusedHolder(name string) string {
+	return name + " is running with a refused certificate, and may hold shards of unreadable files; see its log. If " +
+		"it missed a key rotation that a restore lost, run 'cirrus alliance rotate-keys', or stop it if it was stolen"
+}
+
 // LostBatch names a release.
 type LostBatch struct {
 	Site       string        `json:"site"`

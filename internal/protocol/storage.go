@@ -263,6 +263,8 @@ type StorageStatus struct {
 	LostBatches []string `json:"lost_batches,omitempty"`
 	// UnavailableFileCount is the number of files that the node has found to need shards of nodes that do not answer it.
 	UnavailableFileCount int `json:"unavailable_file_count,omitempty"`
+	// FailingHolders names those of them that answer heartbeats, but have failed to serve these shards.
+	FailingHolders []string `json:"failing_holders,omitempty"`
 	// MigrationProblems describes the nodes and the disk space for which a migration waits.
 	MigrationProblems []string `json:"migration_problems,omitempty"`
 	// LostTileCount is the number of tiles that the node has found to have too few intact shards.

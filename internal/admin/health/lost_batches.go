@@ -16,9 +16,13 @@ func (o *observation) describeLostBatches(reporter Node) []string {
 	}
 	targetNames := protocol.ListNames(o.membership.NextStorageNodes)
 	for _, node := range o.nodes {
-		isRunning := node.Role == protocol.RoleStorage && (node.Storage != nil || node.IsOnline)
+		isRunning := node.Role == protocol.RoleStorage &&
+			(node.Storage != nil || node.IsOnline || node.answersHandshake)
 		if isRunning && node.Name != reporter.Name && !slices.Contains(targetNames, node.Name) &&
 			!slices.Contains(status.ReachableNodes, node.Name) {
+			if node.State == stateUntrusted {
+				return []string{protocol.DescribeRefusedHolder(node.Name)}
+			}
 			return []string{fmt.Sprintf("some batches are unreadable, and %s cannot reach %s, which is running and "+
 				"may hold their shards; repair that link, and give up nothing", reporter.Name, node.Name)}
 		}

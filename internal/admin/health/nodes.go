@@ -22,6 +22,7 @@ const (
 	// StateHealthy means that the node has caught up and takes writes.
 	StateHealthy     = "healthy"
 	stateUnavailable = "unavailable"
+	stateUntrusted   = "running with a refused certificate"
 	stateLeaderless  = "without a leader"
 	stateRefusing    = "refusing all requests"
 	stateReadOnly    = "read-only"
@@ -45,6 +46,8 @@ type Node struct {
 	Storage *protocol.StorageStatus `json:"storage,omitempty"`
 	// refusal is the source of Detail in stateLeaderless.
 	refusal *protocol.Error
+	// answersHandshake and isTrusted are set for a storage node that runs, but has sent no Storage.
+	answersHandshake, isTrusted bool
 }
 
 // probeNodes takes a nil status if no leader answers.
@@ -70,6 +73,8 @@ func probeNodes(ctx context.Context, caller *rpc.Client, members membership, sta
 			storage, err := rpc.CallNode(ctx, caller, node.Node, protocol.GetStorageStatus, protocol.Empty{})
 			if err == nil {
 				node.Storage = &storage
+			} else {
+				node.answersHandshake, node.isTrusted = caller.ProbeNode(ctx, node.Node)
 			}
 		})
 	}
@@ -180,6 +185,9 @@ func setStorageStates(nodes []Node) {
 	for index := range nodes {
 		if node := &nodes[index]; node.Role == protocol.RoleStorage {
 			node.State = describeStorageState(node.Storage, nodes)
+			if node.answersHandshake && !node.isTrusted {
+				node.State = stateUntrusted
+			}
 		}
 	}
 }

@@ -50,22 +50,32 @@ func (o *observation) listReadingProblems() (problems []string) {
 }
 
 // listUnavailableFiles covers lost disks, which countRedundantReaders cannot tell from missed writes. While every node
-// answers, a count is outdated, or the result of a broken link.
-func (o *observation) listUnavailableFiles() []string {
+// answers and serves its shards, a count is outdated, or the result of a broken link.
+func (o *observation) listUnavailableFiles() (problems []string) {
 	fileCount := 0
-	var silentNames []string
+	var silentNames, failingNames []string
 	for _, node := range o.nodes {
 		if node.Storage != nil {
 			fileCount = max(fileCount, node.Storage.UnavailableFileCount)
+			failingNames = append(failingNames, node.Storage.FailingHolders...)
 		} else if node.Role == protocol.RoleStorage {
 			silentNames = append(silentNames, node.Name)
 		}
 	}
-	if fileCount == 0 || len(silentNames) == 0 {
-		return nil
+	if fileCount > 0 && len(silentNames) > 0 {
+		problems = append(problems, fmt.Sprintf(
+			"at least %d files have too few shards on the reachable storage nodes; start %s",
+			fileCount, strings.Join(silentNames, ", ")))
 	}
-	return []string{fmt.Sprintf("at least %d files have too few shards on the reachable storage nodes; start %s",
-		fileCount, strings.Join(silentNames, ", "))}
+	slices.Sort(failingNames)
+	failingNames = slices.DeleteFunc(slices.Compact(failingNames), func(name string) bool {
+		return slices.Contains(silentNames, name)
+	})
+	if len(failingNames) > 0 {
+		problems = append(problems, "some files need shards that running storage nodes fail to read; "+
+			"check the logs and disks of "+strings.Join(failingNames, ", "))
+	}
+	return problems
 }
 
 // hasCurrentCatalog is false for a node that knows neither the newest files nor which of their shards it lacks.

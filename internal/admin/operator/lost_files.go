@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,9 +63,16 @@ func listLostFiles(
 			files[file.Attempt] = reportedFile{file, reporter}
 		}
 	}
-	holder, err := findRunningNode(ctx, client, directory, slices.Sorted(maps.Keys(reportersByHolder)))
-	if err != nil {
-		return nil, err
+	holders := slices.Sorted(maps.Keys(reportersByHolder))
+	holder, isTrusted := findAnsweringNode(ctx, client, directory, holders)
+	if holder != "" && !isTrusted {
+		return nil, protocol.NewError(protocol.CodeConflict, "%s", protocol.DescribeRefusedHolder(holder))
+	}
+	if holder == "" {
+		var err error
+		if holder, err = findPollingNode(ctx, client, holders); err != nil {
+			return nil, err
+		}
 	}
 	if holder != "" {
 		return nil, protocol.NewError(protocol.CodeConflict, "some files are unreadable, and %s cannot reach %s, "+
@@ -75,18 +83,33 @@ func listLostFiles(
 	}), nil
 }
 
-// findRunningNode returns one of names that answers the operator or keeps polling the leader, or "".
-func findRunningNode(
+// findAnsweringNode returns one of names that answers a handshake, or "". A call would miss a running node that cannot
+// authorize the operator, or whose certificate is retired or has expired.
+func findAnsweringNode(
 	ctx context.Context, client *rpc.Client, directory *protocol.Directory, names []string,
-) (string, error) {
+) (name string, isTrusted bool) {
+	ctx, cancel := context.WithTimeout(ctx, storageProbeTimeout)
+	defer cancel()
+	var probes sync.WaitGroup
+	var firstAnswer sync.Once
+	for _, node := range protocol.MergeNodes(directory.StorageNodes, directory.NextStorageNodes) {
+		if !slices.Contains(names, node.Name) {
+			continue
+		}
+		probes.Go(func() {
+			if isRunning, hasTrustedCertificate := client.ProbeNode(ctx, node); isRunning {
+				firstAnswer.Do(func() { name, isTrusted = node.Name, hasTrustedCertificate })
+			}
+		})
+	}
+	probes.Wait()
+	return name, isTrusted
+}
+
+// findPollingNode returns one of names that keeps polling the leader, or "".
+func findPollingNode(ctx context.Context, client *rpc.Client, names []string) (string, error) {
 	if len(names) == 0 {
 		return "", nil
-	}
-	statuses := callStorageNodes(ctx, client, directory, protocol.GetStorageStatus)
-	for _, name := range names {
-		if _, hasAnswered := statuses[name]; hasAnswered {
-			return name, nil
-		}
 	}
 	for deadline := time.Now().Add(silenceTimeout); ; {
 		isLastCheck := time.Now().After(deadline)
@@ -159,7 +182,15 @@ func abandonPage(
 			checkedHolders[holder] = true
 		}
 	}
+	var nextProbeTime time.Time
 	for group := range slices.Chunk(files, abandonGroupSize) {
+		// The probe of a host that drops packets waits for its timeout, so probes take at most half of the time.
+		if startTime := time.Now(); startTime.After(nextProbeTime) {
+			if name, _ := findAnsweringNode(ctx, client, directory, slices.Collect(maps.Keys(checkedHolders))); name != "" {
+				return nil
+			}
+			nextProbeTime = time.Now().Add(time.Since(startTime))
+		}
 		verified, err := verifyLostFiles(ctx, client, directory, group)
 		if err != nil {
 			return err

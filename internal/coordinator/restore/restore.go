@@ -184,17 +184,16 @@ func (r *restorer) surveyNodes(ctx context.Context, request protocol.PromiseRequ
 	})
 	r.callNodes(ctx, func(ctx context.Context, node protocol.Node) {
 		report, err := rpc.CallNode(ctx, r.client, node, protocol.Promise, request)
-		var server protocol.Peer
-		var isTrusted bool
+		var isRunning, isTrusted bool
 		if err != nil {
-			server, isTrusted = r.client.ProbeServer(ctx, node.Address)
+			isRunning, isTrusted = r.client.ProbeNode(ctx, node)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if err == nil {
 			report.Node.Address = node.Address
 			answers.reports[report.Node.Name] = report
-		} else if server.Name != "" && server.Name == node.Name {
+		} else if isRunning {
 			answers.failures[node.Name] = err
 			if !isTrusted {
 				answers.untrustedNames = append(answers.untrustedNames, node.Name)

@@ -33,6 +33,8 @@ type lostFile struct {
 	isConfirmed bool
 	// isUnavailable replaces isConfirmed if a silent holder could complete the file, and no decision is due.
 	isUnavailable bool
+	// failingHolders is set with isUnavailable. It lists the unknownHolders that answered heartbeats during the check.
+	failingHolders []string
 	shardCount
 	// contents has one element, except for a stripe. It omits each packed file that is stored elsewhere too.
 	contents []lostContent
@@ -157,11 +159,13 @@ func (s *Service) checkLostFiles(ctx context.Context, candidates []lostFile) err
 	return errors.Join(s.skipFiles(ctx, skipped), ctx.Err())
 }
 
-// lossContext is the state of the ledger that decides what depends on a lost file.
+// lossContext is the state that decides what depends on a lost file.
 type lossContext struct {
 	epoch          uint64
 	recalls        []*protocol.Entry
 	pendingBatches map[digest.Digest]*protocol.LostBatch
+	// reachableNodes answered heartbeats before the shards were counted.
+	reachableNodes []string
 }
 
 // assessFiles returns one lostFile for each of layouts, and the storage epoch for which they hold.
@@ -172,6 +176,9 @@ func (s *Service) assessFiles(
 	// The members are at least as new, so none of this epoch counts as having left.
 	directory := s.members.GetSnapshot()
 	state := lossContext{epoch: directory.StorageEpoch, pendingBatches: map[digest.Digest]*protocol.LostBatch{}}
+	state.reachableNodes = slices.DeleteFunc(s.listMembers(), func(name string) bool {
+		return s.store.GetPeer(name).IsUnreachable()
+	})
 	hasUnreadableFile := false
 	for index, count := range countShards(ctx, layouts, s.listMembers()) {
 		files = append(files, lostFile{layout: layouts[index], shardCount: count})
@@ -210,6 +217,9 @@ func (s *Service) confirmLoss(ctx context.Context, file *lostFile, state *lossCo
 	// Outside a migration, the files that need a silent node are only counted.
 	if current.Epoch == state.epoch && !current.Options.IsAbandoned && !file.isCertain() {
 		file.isUnavailable = true
+		file.failingHolders = slices.DeleteFunc(slices.Clone(file.unknownHolders), func(name string) bool {
+			return !slices.Contains(state.reachableNodes, name) || s.store.GetPeer(name).IsUnreachable()
+		})
 		return nil
 	}
 	for _, packed := range current.ListFiles() {

@@ -108,12 +108,14 @@ func (s *Service) fillLostFiles(ctx context.Context, status *protocol.StorageSta
 	for _, file := range s.lostFiles.listFiles() {
 		if file.isUnavailable {
 			status.UnavailableFileCount++
+			status.FailingHolders = append(status.FailingHolders, file.failingHolders...)
 		} else if names := s.listAwaitedHolders(file); len(names) > 0 {
 			awaitedHolders = append(awaitedHolders, names...)
 		} else if file.isConfirmed {
 			lostFiles = append(lostFiles, file)
 		}
 	}
+	status.FailingHolders = slices.Compact(slices.Sorted(slices.Values(status.FailingHolders)))
 	status.LostBatches = describeLostFiles(lostFiles)
 	status.LostTileCount = s.countLostTiles(ctx, lostFiles)
 	if slices.Sort(awaitedHolders); len(awaitedHolders) > 0 {

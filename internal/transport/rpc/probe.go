@@ -25,3 +25,10 @@ func (c *Client) ProbeServer(ctx context.Context, address string) (peer protocol
 	}
 	return protocol.Peer{}, false
 }
+
+// ProbeNode reports whether node answers a handshake at its address, and whether this client trusts its certificate.
+func (c *Client) ProbeNode(ctx context.Context, node protocol.Node) (isRunning, isTrusted bool) {
+	server, isVerified := c.ProbeServer(ctx, node.Address)
+	isRunning = server.Name != "" && server.Name == node.Name
+	return isRunning, isRunning && isVerified
+}

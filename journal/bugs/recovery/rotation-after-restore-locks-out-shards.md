@@ -12,6 +12,6 @@ rotation, so that one is still refused, and its error names `rotate-keys` as the
 infer one from the unsealed events; a raise must not depend on a tile.
 
 **Cost.** A stolen node that is still leaving gets the keys of that rotation, as in any drain. At cluster version 5, the limit also ends once the
-event of the lost rotation is sealed. Status and `abandon-lost-files` do not tell a refused node from one that is down.
+event of the lost rotation is sealed. Status and `abandon-lost-files` [took a refused node for one that is down](refused-holder-counts-as-lost.md).
 
 **Tests.** `TestSilentNodeFollowsARotationAfterTheRestore`, `TestGenerationLimitLastsUntilTheOperatorRotates`, `TestRaiseAfterARestoreReadsNoSealedEvent`.
