@@ -261,6 +261,23 @@ func (r *restorer) assignAnsweringArchives(p *plan, reports recovery.Reports, un
 	return nil
 }
 
+// assignNewPoolStorageNodes removes the silent nodes, and repeats the removals that only the profile records.
+func (r *restorer) assignNewPoolStorageNodes(p *plan, answers survey) error {
+	formerNames := r.node.ListFormerArchives(r.staged.StagedLog)
+	reports := maps.Clone(answers.reports)
+	for _, name := range formerNames {
+		delete(reports, name)
+	}
+	untrustedNames := excludeNames(r.listUntrustedStorageNames(answers), formerNames)
+	p.command.RemovedStorageNodes = excludeNames(listSilent(r.listStorageNames(), reports), untrustedNames)
+	err := r.assignAnsweringArchives(p, reports, untrustedNames)
+	if err != nil && len(formerNames) > 0 {
+		return fmt.Errorf("%w; the profile records the later removal of %s, so delete its replica-voters to admit "+
+			"those nodes again", err, strings.Join(formerNames, ","))
+	}
+	return err
+}
+
 func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
 	reports, reason := answers.reports, loss.text
 	if !r.AllowsNewPoolID {
@@ -282,9 +299,7 @@ func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
 	}
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
 	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), []string{p.actor.Name})
-	untrustedNames := r.listUntrustedStorageNames(answers)
-	p.command.RemovedStorageNodes = excludeNames(listSilent(r.listStorageNames(), reports), untrustedNames)
-	if err := r.assignAnsweringArchives(p, reports, untrustedNames); err != nil {
+	if err := r.assignNewPoolStorageNodes(p, answers); err != nil {
 		return err
 	}
 	p.next.Restore = r.staged.DescribeRestore(reports, p.next.Archives)

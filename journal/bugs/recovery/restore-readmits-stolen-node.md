@@ -14,7 +14,7 @@ beyond it. Leaving nodes have no vote after such a restore, so no acknowledgment
 **Rejected.** Refusing only retired certificates leaves the same leak during an unfinished rotation. Refusing every leaving node can
 lock out a voter during an ordinary drain.
 
-**Remains.** A removed node that answers at its own address during the restore looks like an old copy of an honest profile. It stays
-until the operator repeats `remove-node`.
+**Remains.** A removed node that answers at its own address during the restore looks like an old copy of an honest profile. It leaves
+only if [the coordinator's profile records the removal](restore-readmits-an-answering-node.md).
 
 **Test.** `TestSilentNodeGetsNoKeysOfARotationThatTheBackupLacks`.

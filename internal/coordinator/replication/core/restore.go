@@ -125,6 +125,14 @@ func (n *Node) GetRestoreOrigin() protocol.ArchivePosition {
 // ListKnownNodes returns the other nodes of the node's log and of its profile. Some may have no name.
 func (n *Node) ListKnownNodes() []protocol.Node { return n.describeLog().Nodes }
 
+// ListFormerArchives names the archives of log that have lost their votes since its end, according to the profile.
+func (n *Node) ListFormerArchives(log *StagedLog) []string {
+	record := n.config.VoterRecord
+	return slices.DeleteFunc(protocol.ListNames(log.Membership.Archives), func(name string) bool {
+		return !log.End.IsBefore(record.Acknowledged) || slices.Contains(record.Voters, name)
+	})
+}
+
 // DiscardStagedLog frees the space of a StagedLog.
 func (n *Node) DiscardStagedLog() {
 	n.installer = nil
