@@ -47,6 +47,6 @@ With the lapse removed, 93 of 1,000 schedules with restores fail. Without the re
 ## Limits
 
 - Old voters that are rolled back together with their profiles have the disks of an alliance that never grew, which must start by itself. So
-  they serve until another coordinator polls. Nothing is replaced, and the operator erases one side. A storage node that the old log does not
-  know cannot poll, so it stops nothing.
+  they serve until another coordinator polls, or [a later storage node calls](bugs/recovery/old-profiles-ignore-unknown-storage-nodes.md). Nothing is
+  replaced, and the operator erases one side.
 - A restore that starts where no evidence reaches it for 2 s serves. A later history then keeps its logs and waits for the operator.

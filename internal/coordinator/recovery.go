@@ -23,6 +23,7 @@ var replicationPaths = []string{
 	protocol.ReplicationStream.Path,
 	protocol.Promise.Path,
 	protocol.DeclareLost.Path,
+	protocol.AnnounceStorageNode.Path,
 	protocol.PollArchive.Path,
 	protocol.ArchiveSnapshotRoute.Path,
 	protocol.ArchiveRoute.Path,

@@ -12,6 +12,11 @@ import (
 // registerRoutes adds every endpoint, grouped by the file that holds its handler. Package protocol
 // declares which roles may call each.
 func (s *Server) registerRoutes() {
+	// announcements.go
+	announcements := rpc.NewRouter(s.authorizeAnnouncement)
+	rpc.Handle(announcements, protocol.AnnounceStorageNode, s.receiveAnnouncement)
+	s.router.Handle(protocol.AnnounceStorageNode.Path, announcements)
+
 	// audit.go
 	rpc.Handle(s.router, protocol.GetTrailHead, s.getTrailHead)
 	rpc.Handle(s.router, protocol.ListEvents, s.listEvents)

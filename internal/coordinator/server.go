@@ -69,6 +69,8 @@ type Server struct {
 	diskProbe       diskprobe.Probe
 	// storageChangeMutex keeps two removals from each counting on the other's node.
 	storageChangeMutex sync.Mutex
+	// announcedNodes maps the name of a storage node to its announcedNode.
+	announcedNodes sync.Map
 
 	tiles *tiles.Store
 }

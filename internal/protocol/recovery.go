@@ -7,7 +7,18 @@ var (
 	Promise = newEndpoint[PromiseRequest, LogReport]("promise", RoleCoordinator)
 	// DeclareLost lets a waiting epoch change continue without the named voters. It removes no node.
 	DeclareLost = newEndpoint[Declaration, Declaration]("continue-without", RoleOperator)
+	// AnnounceStorageNode is served by every coordinator, also to a caller that its ledger does not list. It returns true
+	// if the caller must repeat it with its directory.
+	AnnounceStorageNode = newEndpoint[Announcement, bool]("announce-storage-node", RoleStorage).
+				withMaxRequestSize(MaxCommandSize)
 )
+
+// Announcement describes the directory of a storage node that no leader serves.
+type Announcement struct {
+	// Revision is zero if the node has none.
+	Revision  uint64     `json:"revision,omitempty"`
+	Directory *Directory `json:"directory,omitempty"`
+}
 
 // PromiseRequest asks a node to refuse the leaders of all epochs below Epoch.
 type PromiseRequest struct {

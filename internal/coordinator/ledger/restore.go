@@ -19,6 +19,9 @@ var poolOrigin = newSingleton[*protocol.PoolOrigin]("pool-origin")
 // GetLineage returns the Lineage of the last protocol.PoolOrigin, or zero.
 func GetLineage(store kv.Reader) uint64 { return poolOrigin.getShared(store).GetLineage() }
 
+// GetRestoreID returns protocol.Directory.RestoreID.
+func GetRestoreID(store kv.Reader) int64 { return alliance.getShared(store).RestoreID }
+
 // Restore is the only command of 'cirrus alliance restore'. It follows the adopted log. Its caller discards the
 // state after a refusal.
 type Restore struct {

@@ -55,9 +55,11 @@ type Host struct {
 	BeginEpoch func(epoch uint64, admitted []uint64)
 	// SilentNodeTicks, if not zero, is the silence after which a voter counts as a failed disk.
 	SilentNodeTicks int
-	Backoff         *Backoff
-	Random          *rand.Rand
-	Logger          *slog.Logger
+	// AnnouncementTicks is the rest of the host's wait for storage nodes that its log does not list.
+	AnnouncementTicks int
+	Backoff           *Backoff
+	Random            *rand.Rand
+	Logger            *slog.Logger
 }
 
 // Motive is the reason for which a host runs a Candidate.
@@ -210,6 +212,9 @@ func (c *Candidate) evaluateProbes(probes Reports, own protocol.LogReport, motiv
 	}
 	// Any node may know that a restore has lapsed, so one that needs few answers leaves time for the others.
 	isSurveying := c.tickCount < reportTicks && probes.IsUnusedRestore(own) && len(probes) <= len(c.log.Nodes)
+	// The voters of an old log may all be rolled back, unless one tier has recovered.
+	isSurveying = isSurveying ||
+		c.tickCount < c.host.AnnouncementTicks && !c.log.IsUnused && !CountVotes(c.log.Voters, probes).IsRecovered
 	if c.obstacle = c.checkReports(c.probes, own.Node.Name); c.obstacle.message != "" {
 		c.readyTicks = 0
 		c.retryFailedSource()

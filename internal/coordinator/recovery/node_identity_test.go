@@ -13,16 +13,22 @@ import (
 	"cirrus.example/cirrus/test/slowtest"
 )
 
-// replaceStorageNode replaces the last of c.Storage by a new node, and stops it.
-func (c *cluster) replaceStorageNode(name, address string) {
-	removed, listener := c.Storage[len(c.Storage)-1], c.OpenListener(address)
-	added := protocol.Node{Name: name, Address: listener.Addr().String()}
+// startStorageNode runs a node with a new profile, and changes no membership.
+func (c *cluster) startStorageNode(name, address string) *coordinatortest.StorageNode {
+	listener := c.OpenListener(address)
+	node := protocol.Node{Name: name, Address: listener.Addr().String()}
 	issuer, err := pki.LoadIssuer(c.GetProfileDirectory(c.Operator))
 	require.NoError(c.t, err)
-	profile := c.OpenClient(removed.Name).Identity.Profile
-	profile.Name, profile.Address = added.Name, added.Address
-	require.NoError(c.t, issuer.CreateProfile(c.GetProfileDirectory(added.Name), profile))
-	c.AddStorageNode(added, listener)
+	profile := c.OpenClient(c.Storage[len(c.Storage)-1].Name).Identity.Profile
+	profile.Name, profile.Address = node.Name, node.Address
+	require.NoError(c.t, issuer.CreateProfile(c.GetProfileDirectory(name), profile))
+	return c.AddStorageNode(node, listener)
+}
+
+// replaceStorageNode replaces the last of c.Storage by a new node, and stops it.
+func (c *cluster) replaceStorageNode(name, address string) {
+	removed := c.Storage[len(c.Storage)-1]
+	added := c.startStorageNode(name, address).Node
 	coordinatortest.Call(c.t, c.OperatorClient, protocol.ChangeStorageNodes,
 		protocol.StorageChange{Add: []protocol.Node{added}, Remove: []string{removed.Name}})
 	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, []protocol.Node{added}, c.GetDirectory().StorageNodes) })

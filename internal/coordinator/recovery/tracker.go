@@ -128,6 +128,15 @@ func (t *Tracker) CheckNode(
 	return promise <= t.getEpoch() && isLogComplete && !t.isClosed
 }
 
+// SetWitness is CheckNode for a storage node that the log does not list, and that therefore cannot poll.
+func (t *Tracker) SetWitness(name string, isWitness bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.witnesses[name] = isWitness; !isWitness {
+		delete(t.witnesses, name)
+	}
+}
+
 // GetWitness names a node that knows of an acknowledged entry which the log lacks, or returns "".
 func (t *Tracker) GetWitness() string {
 	t.mutex.Lock()

@@ -61,6 +61,14 @@ func (r *Replica) sendPromise(receiver protocol.Node, request protocol.PromiseRe
 	})
 }
 
+// ProbeNode gives a waiting epoch change the report of a node that the log does not list.
+func (r *Replica) ProbeNode(ctx context.Context, node protocol.Node) error {
+	return r.runOnNode(ctx, func() error {
+		r.sendPromise(node, protocol.PromiseRequest{})
+		return nil
+	})
+}
+
 func (r *Replica) servePromise(
 	ctx context.Context, _ protocol.Peer, request protocol.PromiseRequest,
 ) (protocol.LogReport, error) {

@@ -38,6 +38,9 @@ const (
 	queueLength               = 8192
 	queueRetryAfter           = 100 * time.Millisecond
 
+	// announcementTimeout lets each running storage node call protocol.AnnounceStorageNode.
+	announcementTimeout = 2 * time.Second
+
 	// startedMarker is a file in the profile directory, which outlives the data directory.
 	startedMarker = "replica-started"
 )
@@ -143,6 +146,7 @@ func Open(config Config) (*Replica, error) {
 		RetainedEntryCount:   config.RetainedEntryCount,
 		RetainedSize:         retainedSize,
 		SeedStorageAddresses: storageAddresses,
+		AnnouncementTimeout:  announcementTimeout,
 		OnAgreed:             replica.agreed.set,
 		OnAcknowledged:       replica.acknowledged.raise,
 		ChunkSize:            chunkSize,

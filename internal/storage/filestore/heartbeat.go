@@ -98,7 +98,10 @@ func (s *peerSet) sendHeartbeat(
 		ctx, cancel := context.WithTimeout(ctx, min(2*suspicionDelay, heartbeatTimeout))
 		defer cancel()
 		// A failed call leaves the name empty.
-		health, _ := rpc.Call(ctx, target.client, address, protocol.GetStorageHealth, request)
+		health, err := rpc.Call(ctx, target.client, address, protocol.GetStorageHealth, request)
+		if protocol.GetCode(err) == protocol.CodeForbidden {
+			s.members.ReportRefusal()
+		}
 		response <- health
 	}()
 	for {

@@ -31,7 +31,15 @@ func (t *Tracker) CatchUp(ctx context.Context) error {
 }
 
 // Run follows the directory until ctx ends. While the leader is absent or slow, it copies from the other nodes.
-func (t *Tracker) Run(ctx context.Context) { t.followDirectory(ctx, t.saveSnapshot) }
+func (t *Tracker) Run(ctx context.Context) {
+	var announcer sync.WaitGroup
+	defer announcer.Wait()
+	if t.client.Identity.Role == protocol.RoleStorage {
+		announcer.Go(func() { t.announceNode(ctx) })
+		announcer.Go(func() { t.announceAfterRefusals(ctx) })
+	}
+	t.followDirectory(ctx, t.saveSnapshot)
+}
 
 func (t *Tracker) followDirectory(ctx context.Context, save func(*Snapshot) error) {
 	// A stalled disk must not delay the news of a revocation, so another goroutine saves.
@@ -97,6 +105,9 @@ func (t *Tracker) saveChanges(changes <-chan struct{}, save func(*Snapshot) erro
 
 func (t *Tracker) pollLeader(ctx context.Context, knownRevision uint64) (revision uint64, _ error) {
 	directory, err := t.fetchDirectory(ctx, knownRevision)
+	if err == nil {
+		t.lastPollTime.Store(new(time.Now()))
+	}
 	if err != nil || directory.Revision == knownRevision {
 		return knownRevision, err
 	}

@@ -64,6 +64,10 @@ type Tracker struct {
 	path     string
 	snapshot atomic.Pointer[Snapshot]
 	barrier  coalesce.Barrier
+	// lastPollTime is when the leader last answered the poll of Run, or nil.
+	lastPollTime atomic.Pointer[time.Time]
+	// refusals holds at most one call of ReportRefusal.
+	refusals chan struct{}
 
 	// copiers has the background goroutines that copy from other nodes.
 	copiers   sync.WaitGroup
@@ -76,7 +80,7 @@ type Tracker struct {
 
 // NewTracker returns a tracker that starts from the directory saved at path, if that is intact.
 func NewTracker(client *rpc.Client, path string) *Tracker {
-	tracker := &Tracker{client: client, path: path}
+	tracker := &Tracker{client: client, path: path, refusals: make(chan struct{}, 1)}
 	saved, err := loadDirectory(path)
 	if err != nil {
 		saved = savedDirectory{Directory: new(protocol.Directory)}

@@ -110,7 +110,7 @@ func (n *Node) startCandidate() {
 			AnswerPromise: n.grantPromise, SendPromise: n.config.SendPromise, DescribeLog: n.describeLog,
 			HasEntry: n.isComplete, CopyLog: n.copyNewerLog, BeginEpoch: n.beginEpoch,
 			SilentNodeTicks: int(n.silentNodeTimeout / TickInterval), Random: n.config.Random, Logger: n.config.Logger,
-			Backoff: &n.backoff,
+			Backoff: &n.backoff, AnnouncementTicks: int(n.config.AnnouncementTimeout/TickInterval) - int(n.tickCount),
 		})
 	}
 }

@@ -48,6 +48,9 @@ type Config struct {
 	Genesis []protocol.Node
 	// SeedAddresses and SeedStorageAddresses are asked during recovery, besides the nodes that Store lists.
 	SeedAddresses, SeedStorageAddresses []string
+	// AnnouncementTimeout is the time from the start in which storage nodes that Store does not list can make themselves
+	// known. Until then, an epoch change needs a tier that has recovered.
+	AnnouncementTimeout time.Duration
 	// HasRunBefore is evidence from outside Store that an empty Store is a loss, not a first start.
 	HasRunBefore bool
 	// VoterRecord is the last one that SaveVoterRecord has saved outside Store, or the zero value.
