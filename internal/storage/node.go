@@ -134,6 +134,9 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	if isLocked, err := n.lock.TryLock(); !isLocked {
 		return cmp.Or(err, fmt.Errorf("another storage node is using %s; stop it first", directory))
 	}
+	if err := n.checkClusterVersion(); err != nil {
+		return err
+	}
 	n.reserve = filestore.OpenMetadataReserve(filepath.Join(directory, "reserve"))
 	if err := n.client.Identity.BindDataDirectory(n.members.GetSnapshot().Directory); err != nil {
 		return err
@@ -163,6 +166,15 @@ func (n *Node) openData(directory string, options Options) (err error) {
 	})
 	if err != nil {
 		return errors.Join(err, n.catalog.Close(), n.disk.Close())
+	}
+	return nil
+}
+
+// checkClusterVersion refuses the formats of a later release, which this one would misread.
+func (n *Node) checkClusterVersion() error {
+	if version := n.members.GetSnapshot().ClusterVersion; version > protocol.LatestClusterVersion {
+		return fmt.Errorf("the alliance has cluster version %d, but this release supports up to version %d; "+
+			"upgrade this node", version, protocol.LatestClusterVersion)
 	}
 	return nil
 }
@@ -206,13 +218,18 @@ func (n *Node) StoreFile(
 // GetAddress returns the address at which other members reach this node.
 func (n *Node) GetAddress() string { return n.client.Identity.Address }
 
-// Run serves on listener until ctx ends, and closes the node.
+// Run serves on listener until ctx ends or the cluster version exceeds this release, and closes the node.
 func (n *Node) Run(ctx context.Context, listener net.Listener) error {
+	ctx, cancel := context.WithCancel(ctx)
+	n.members.OnChange = func() {
+		if n.checkClusterVersion() != nil {
+			cancel()
+		}
+	}
 	refreshError := n.members.CatchUp(ctx)
 	slog.Info("storage node started",
 		"name", n.name, "address", listener.Addr().String(), "has_current_directory", refreshError == nil)
 
-	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() {
 		periodic.RunAll(
@@ -234,5 +251,5 @@ func (n *Node) Run(ctx context.Context, listener net.Listener) error {
 	cancel()
 	background.Wait()
 	n.client.Close()
-	return errors.Join(err, n.catalog.Close(), n.disk.Close(), n.lock.Close())
+	return errors.Join(err, n.checkClusterVersion(), n.catalog.Close(), n.disk.Close(), n.lock.Close())
 }

@@ -3,6 +3,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"cirrus.example/cirrus/internal/base/coalesce"
 	"cirrus.example/cirrus/internal/base/durable"
@@ -60,6 +63,9 @@ func newMemberIndex(members []protocol.Member) *memberIndex {
 // Tracker holds the newest known directory. It saves each revision, so that a server which
 // restarts while every coordinator is down can still authorize readers.
 type Tracker struct {
+	// OnChange, if set before CatchUp and Run, follows each new snapshot. It must not block.
+	OnChange func()
+
 	client   *rpc.Client
 	path     string
 	snapshot atomic.Pointer[Snapshot]
@@ -94,10 +100,12 @@ func NewTracker(client *rpc.Client, path string) *Tracker {
 
 func loadDirectory(path string) (saved savedDirectory, _ error) {
 	encoded, err := os.ReadFile(path)
+	// The digest also covers the fields of a later release, which savedDirectory drops.
+	var raw struct{ Directory cbor.RawMessage }
 	if err == nil {
-		err = savedFormat.Unmarshal(encoded, &saved)
+		err = cmp.Or(savedFormat.Unmarshal(encoded, &saved), savedFormat.Unmarshal(encoded, &raw))
 	}
-	if err == nil && saved.Digest != digest.Sum(codec.Marshal(saved.Directory)) {
+	if err == nil && saved.Digest != digest.Sum(raw.Directory) {
 		err = errors.New("the content does not match its digest")
 	}
 	return saved, err
@@ -158,6 +166,9 @@ func (t *Tracker) installDirectory(directory *protocol.Directory) {
 func (t *Tracker) replaceSnapshot(directory *protocol.Directory) {
 	t.liveRevision = directory.Revision
 	t.snapshot.Store(deriveSnapshot(directory, t.GetSnapshot()))
+	if t.OnChange != nil {
+		t.OnChange()
+	}
 }
 
 func (t *Tracker) saveSnapshot(snapshot *Snapshot) error {
