@@ -186,7 +186,8 @@ func abandonPage(
 	for group := range slices.Chunk(files, abandonGroupSize) {
 		// The probe of a host that drops packets waits for its timeout, so probes take at most half of the time.
 		if startTime := time.Now(); startTime.After(nextProbeTime) {
-			if name, _ := findAnsweringNode(ctx, client, directory, slices.Collect(maps.Keys(checkedHolders))); name != "" {
+			holders := slices.Collect(maps.Keys(checkedHolders))
+			if name, _ := findAnsweringNode(ctx, client, directory, holders); name != "" {
 				return nil
 			}
 			nextProbeTime = time.Now().Add(time.Since(startTime))
