@@ -71,3 +71,24 @@ hashes, and the ledger's pipeline has changed; we did not find which costs the t
 |---|---|---|
 | SIGKILL | 116 / 200 ms | 659 / 790 ms |
 | SIGSTOP | 487 / 495 ms | 1,049 / 1,101 ms |
+
+## Release 0.8.0: the cause was the callers' backoff
+
+The election itself still takes about 50 ms. But since an acknowledgment needs the archives, a majority of the storage nodes must find the
+new leader too. They, and the client, retried after 2, 4, ... 100 ms at a random coordinator, which could be the dead one. So the stall
+was that of the second slowest of several backoffs. The state hashes and the pipeline, which we had suspected, cost nothing visible.
+
+A coordinator that has just lost its leader now holds members' calls until it knows the next, for up to 300 ms
+(`Replica.WaitForElection`). It then serves them, or refuses with the leader's address, while their backoff is still 4 ms. A shorter backoff
+was not built: 2,000 sites would send it throughout an outage.
+
+Median and worst of 10 faults in ms, alternating, on four cores of a loaded machine:
+
+| Fault | Before | After |
+|---|---|---|
+| SIGKILL, three runs | 120 / 209; 111 / 218; 116 / 198 | 71 / 101; 64 / 82; 58 / 71 |
+| SIGKILL, 80 ms round trip | 667 / 745 | 632 / 643 |
+| SIGSTOP | 487 / 602 | 483 / 491 |
+| SIGSTOP, 80 ms round trip | 1,027 / 1,081 | 1,062 / 1,095 |
+
+With a round trip, the further time over release 0.1.0 is probably the archives' connection, poll and sync. That was not analyzed.

@@ -8,6 +8,6 @@
 
 **Fix.** `RecallSet` answers in eight lookups, and the search ends where all of the site's generators are recalled as a whole. No outcome changes.
 
-**Left.** If an earlier, unrecalled generator exists, the search still reads the summaries back to its last batch. Each recall also still parses all earlier ones.
+**Later.** With an earlier, unrecalled generator, the search still read the summaries back to its last batch, and each recall parsed all earlier ones. [Indexes](../../bounded-commands.md) have removed both.
 
 **Tests.** `TestRecallOfASitesOnlyGeneratorReadsNoSealedHistory` and `TestRecallSetAgreesWithEachRecall`.
