@@ -15,6 +15,7 @@ Wrong guess: that the two storage nodes which died at 55 s had slowed the commit
 | The leader wrote, read back and committed one tile at a time. That allows at most five a second, and the events fill about eight. The rest must have stayed in the ledger and its snapshots; the run did not record that. | Six tiles at a time. Each is proposed once its predecessor is applied. A round no longer sleeps after the previous one. | Not measured |
 | A returning coordinator applied copied entries without prefetching them. | It prefetches them. | 132 to 160 µs a release before, 90 to 107 after, in four alternating replays on four cores |
 | After each new threshold, every new panel waited until the leader's newest state was acknowledged. | `get-policy` reads the earliest acknowledged state that has the policy. | Not measured |
+| Encoding and decoding scores by reflection took 7% of the leader's CPU time and 10% of a follower's. | `ScoreRecord` has its own codec, which a test compares with the library. | `BenchmarkScoreRecord`, three alternating runs: encoding 0.85 to 1.02 µs before and 0.51 to 0.58 after; decoding 1.27 to 1.57 and 0.55 to 0.62 |
 
 A limit on concurrent snapshots at the leader was the alternative to ranks. It needs a way to tell a compaction from a recovery, which must not wait.
 

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"bytes"
+
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/codec"
 	"cirrus.example/cirrus/internal/format/digest"
@@ -35,20 +37,47 @@ type (
 // threeElementArray is the first byte of a CBOR array of that length.
 const threeElementArray = 0x83
 
-// MarshalCBOR implements cbor.Marshaler.
-func (r ScoreRecord) MarshalCBOR() ([]byte, error) {
+// Encode returns the CBOR encoding. A large alliance has 50,000 scores a second, so it uses no reflection.
+func (r ScoreRecord) Encode() []byte {
+	const maxFixedSize, maxFloatSize = 48, 9
+	buffer := make([]byte, 0, maxFixedSize+len(r.Validator)+maxFloatSize*len(r.Statistics)+len(r.Signature))
+	fieldCount := 4
 	if r.SummaryDigest.IsZero() {
-		return codec.Marshal(
-			fileScoreRecord{Validator: r.Validator, Statistics: r.Statistics, Signature: r.Signature},
-		), nil
+		fieldCount--
 	}
-	return codec.Marshal(summaryScoreRecord{
-		Validator: r.Validator, Statistics: r.Statistics, Signature: r.Signature, SummaryDigest: r.SummaryDigest,
-	}), nil
+	buffer = codec.AppendText(codec.AppendArrayHead(buffer, fieldCount), r.Validator)
+	buffer = codec.AppendBytes(codec.AppendFloats(buffer, r.Statistics), r.Signature)
+	if r.SummaryDigest.IsZero() {
+		return buffer
+	}
+	return codec.AppendBytes(buffer, r.SummaryDigest[:])
 }
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r ScoreRecord) MarshalCBOR() ([]byte, error) { return r.Encode(), nil }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (r *ScoreRecord) UnmarshalCBOR(encoded []byte) error {
+	scanner := codec.NewScanner(encoded)
+	fieldCount := scanner.ReadArrayHead()
+	*r = ScoreRecord{Validator: scanner.ReadText(), Statistics: make(check.Statistics, scanner.ReadArrayHead())}
+	for index := range r.Statistics {
+		r.Statistics[index] = scanner.ReadFloat()
+	}
+	r.Signature = bytes.Clone(scanner.ReadBytes())
+	isValid := encoded[0] == threeElementArray
+	if fieldCount == 4 {
+		summaryDigest := scanner.ReadBytes()
+		isValid = len(summaryDigest) == len(r.SummaryDigest)
+		copy(r.SummaryDigest[:], summaryDigest)
+	}
+	if isValid && scanner.IsComplete() {
+		return nil
+	}
+	return r.decodeWithLibrary(encoded)
+}
+
+func (r *ScoreRecord) decodeWithLibrary(encoded []byte) error {
 	if encoded[0] == threeElementArray {
 		var record fileScoreRecord
 		err := codec.Unmarshal(encoded, &record)

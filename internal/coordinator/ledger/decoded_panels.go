@@ -92,7 +92,7 @@ func (tx *transaction) savePanel(decoded *decodedPanel) {
 func encodeScores(scores []protocol.ScoreRecord) [][]byte {
 	encoded := make([][]byte, len(scores))
 	for index := range scores {
-		encoded[index] = codec.Marshal(&scores[index])
+		encoded[index] = scores[index].Encode()
 	}
 	return encoded
 }

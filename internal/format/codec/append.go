@@ -3,6 +3,8 @@ package codec
 import (
 	"encoding/binary"
 	"math"
+
+	"github.com/x448/float16"
 )
 
 // These functions build an encoding from parts that are encoded already. They write what Marshal does.
@@ -14,9 +16,14 @@ const Null = 0xf6
 const (
 	unsignedType = 0 << 5
 	negativeType = 1 << 5
+	bytesType    = 2 << 5
+	textType     = 3 << 5
 	arrayType    = 4 << 5
 	mapType      = 5 << 5
 )
+
+// The initial bytes of floating-point numbers.
+const float16Head, float32Head, float64Head = 0xf9, 0xfa, 0xfb
 
 // AppendUnsigned appends the encoding of value.
 func AppendUnsigned(buffer []byte, value uint64) []byte {
@@ -29,6 +36,41 @@ func AppendInteger(buffer []byte, value int64) []byte {
 		return appendHead(buffer, negativeType, uint64(^value))
 	}
 	return appendHead(buffer, unsignedType, uint64(value))
+}
+
+// AppendText appends the encoding of text.
+func AppendText(buffer []byte, text string) []byte {
+	return append(appendHead(buffer, textType, uint64(len(text))), text...)
+}
+
+// AppendBytes appends the encoding of content, which may be nil.
+func AppendBytes(buffer, content []byte) []byte {
+	if content == nil {
+		return append(buffer, Null)
+	}
+	return append(appendHead(buffer, bytesType, uint64(len(content))), content...)
+}
+
+// AppendFloats appends the encoding of values, which may be nil. Each has the lowest precision that keeps it.
+func AppendFloats(buffer []byte, values []float64) []byte {
+	if values == nil {
+		return append(buffer, Null)
+	}
+	buffer = AppendArrayHead(buffer, len(values))
+	for _, value := range values {
+		single := float32(value)
+		switch half := float16.Fromfloat32(single); {
+		case math.IsNaN(value):
+			buffer = append(buffer, Marshal(value)...)
+		case float64(single) != value:
+			buffer = binary.BigEndian.AppendUint64(append(buffer, float64Head), math.Float64bits(value))
+		case half.Float32() != single:
+			buffer = binary.BigEndian.AppendUint32(append(buffer, float32Head), math.Float32bits(single))
+		default:
+			buffer = binary.BigEndian.AppendUint16(append(buffer, float16Head), half.Bits())
+		}
+	}
+	return buffer
 }
 
 // AppendArrayHead appends what precedes the elements of an array.
