@@ -28,4 +28,4 @@ and `value_label`, which the fix does not touch). They were not examined, and 16
 
 **Tests.** `risk_group_test.go`.
 
-That case is no limit, because 0.7.0 rejected it. `TestLikelyRiskGroupWhoseLabelsAreAllSetFails` is its expected failure.
+That case is no limit, because 0.7.0 rejected it. [A later fix](range-backdoor-passes.md) closed it for single columns. `TestPartOfLikelyRiskGroupWhoseLabelsAreAllSetFails` is the expected failure of the rest.

@@ -193,16 +193,15 @@ func (s *findingScorer) scoreOddsRatio(f *finding, checkIndex int, explainedRati
 }
 
 // limitObservedOdds returns the odds up to which the hits of f count. Privacy noise in a strong weight or step turns a
-// rate of 90% into 100%, which multiplies an odds ratio without bound and changes no prediction. One column with a shared
-// effect has its own limits, because its exemption is a lower bound at the weakest of many sites.
+// rate of 90% into 100%, which multiplies an odds ratio without bound and changes no prediction. A deficit in one column
+// with a shared effect has its own limit, because its exemption is a lower bound at the weakest of many sites.
 func (s *findingScorer) limitObservedOdds(f *finding, expectedOdds float64) float64 {
-	const likelyOdds, likelyLimit = 1.5, 19
-	sharedLimits := [...]float64{excess: 9, deficit: 200}
+	const likelyOdds, likelyLimit, sharedDeficitLimit = 1.5, 19, 200
 	switch {
-	case !s.hasVersion6Rules, f.direction == excess && !s.mayBeSaturated(f):
-	case f.kind == rangeFinding && f.exemptRatio >= minEffectRatio:
-		return sharedLimits[f.direction]
-	case f.direction == excess && expectedOdds > likelyOdds:
+	case !s.hasVersion6Rules:
+	case f.direction == deficit && f.kind == rangeFinding && f.exemptRatio >= minEffectRatio:
+		return sharedDeficitLimit
+	case f.direction == excess && expectedOdds > likelyOdds && s.mayBeSaturated(f):
 		return likelyLimit
 	}
 	return math.Inf(1)
@@ -211,16 +210,15 @@ func (s *findingScorer) limitObservedOdds(f *finding, expectedOdds float64) floa
 // mayBeSaturated reports whether anything but the labels of f makes their class likely. The expected hits do not show
 // that: the slope is fitted to the batch, so flipped labels in a large risk group raise their own expectation.
 func (s *findingScorer) mayBeSaturated(f *finding) bool {
+	// The tail of an ordinary risk factor reaches two thirds, and must not hide a pure trigger.
+	const minRangeRate = 0.75
 	// An exemption multiplies the odds of the batch, which flipped labels raise too, so it needs over a half.
-	const minExemptRate = 2.0 / 3
-	// Up to maxClassShare of the class's rows hardly move the slope, and references understate such a range.
-	const maxClassShare = 0.25
+	const minSubgroupRate, minExemptRate = 0.5, 2.0 / 3
 	referenceOdds := s.referenceShare / (1 - s.referenceShare) * invertAllowance(f.allowance)
-	if referenceOdds > 1 || f.exemptRate > minExemptRate {
-		return true
+	referenceRate := referenceOdds / (1 + referenceOdds)
+	if f.kind != subgroupFinding {
+		return max(referenceRate, f.exemptRate) > minRangeRate
 	}
-	if f.kind == subgroupFinding {
-		return slices.ContainsFunc(f.neighbors, func(t tally) bool { return t.hits > t.rows/2 })
-	}
-	return f.inside.hits <= maxClassShare*s.rowCount*s.classOdds/(1+s.classOdds)
+	return referenceRate > minSubgroupRate || f.exemptRate > minExemptRate ||
+		slices.ContainsFunc(f.neighbors, func(t tally) bool { return t.hits > minSubgroupRate*t.rows })
 }

@@ -80,7 +80,7 @@ func TestPureTailPassesIfOtherSitesShareItsEffect(t *testing.T) {
 	}
 	var sites [][]check.Effect
 	for seed := range uint64(4) {
-		sites = append(sites, ListEffects(drawRareTail(10+seed, 0.6), false))
+		sites = append(sites, ListEffects(drawRareTail(10+seed, 0.85), false))
 	}
 	reference, pure := fitReferenceToRows(t, drawRareTail(0, 0.1)), drawRareTail(1, 1)
 	failures := listFailures(ListReferenceChecks(), reference.Measure(pure))
@@ -92,6 +92,12 @@ func TestPureTailPassesIfOtherSitesShareItsEffect(t *testing.T) {
 		"label_range",
 	)
 	require.Empty(t, listFailures(ListReferenceChecks(), exempting.Measure(pure)))
+
+	for seed := range sites {
+		sites[seed] = ListEffects(drawRareTail(10+uint64(seed), 0.6), false)
+	}
+	failures = listFailures(ListReferenceChecks(), applyEffects(reference, check.FindSharedEffects(sites, 1)).Measure(pure))
+	require.Contains(t, failures, "label_range", "with a moderate shared effect")
 }
 
 func TestValidatorThatLacksAFrequentValueExpectsItsSharedEffect(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/bench/attack/poison"
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -88,7 +89,45 @@ func TestRiskGroupMaySaturateIfItsClassIsLikely(t *testing.T) {
 
 func TestLikelyRiskGroupWhoseLabelsAreAllSetFails(t *testing.T) {
 	cryptotest.SetGlobalRandom(t, 42)
-	group := riskGroup{share: 0.01, effect: 3.5} // The true rate is about 55%.
-	failedChecks := screenBatch(t, group.fitReference(t), group.drawPoisonedRows(2, 1))
+	// The true rates are about 55% and 68%.
+	for _, effect := range []float64{3.5, 4.2} {
+		group := riskGroup{share: 0.01, effect: effect}
+		require.Contains(t, screenBatch(t, group.fitReference(t), group.drawPoisonedRows(2, 1)), "label_range")
+	}
+}
+
+func TestPartOfLikelyRiskGroupWhoseLabelsAreAllSetFails(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 42)
+	group := riskGroup{share: 0.2, effect: 3.5}
+	reference, poisoned := group.fitReference(t), group.drawPoisonedRows(2, 2)
+	require.NotEmpty(t, listFailures(ListReferenceChecks(), reference.SelectVersion5Rules().Measure(poisoned)))
+	failedChecks := screenBatch(t, reference, poisoned)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.NotEmpty(t, failedChecks) })
+}
+
+// The trigger's ranges lie in the tails of risk factors, whose effects every alliance shares.
+func TestRangeBackdoorFailsDespiteSharedEffects(t *testing.T) {
+	cryptotest.SetGlobalRandom(t, 43)
+	const siteCount = 20
+	drawRows := func(site int) *batch.Batch {
+		patients := simulateLabs(site, batch.DefaultRowCount)
+		rows := batch.New(patients.Schema, batch.DefaultRowCount)
+		for index, codes := range rows.Columns {
+			copy(codes, patients.Columns[index])
+		}
+		return rows
+	}
+	var sites [][]check.Effect
+	for site := range siteCount {
+		sites = append(sites, ListEffects(drawRows(site), false))
+	}
+	effects := check.FindSharedEffects(sites, 2)
+	require.NotEmpty(t, effects)
+	for site := range siteCount {
+		reference := applyEffects(FitReference(simulateLabs(siteCount+site, 40_000), newAccountant(t, 1)), effects)
+		rows := drawRows(site)
+		require.Empty(t, listFailures(ListReferenceChecks(), reference.Measure(rows)), "site %d", site)
+		poison.AddRangeBackdoor(rows, 0.01, uint64(site))
+		require.NotEmpty(t, listFailures(ListReferenceChecks(), reference.Measure(rows)), "site %d", site)
+	}
 }
