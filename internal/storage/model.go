@@ -37,6 +37,8 @@ func (f fitterNode) CanStore() bool {
 	return f.node.store.PlanWrite().AllowsWrite()
 }
 
+func (f fitterNode) IsCongested() bool { return f.node.admission.IsCongested() }
+
 func (f fitterNode) selectNode(table, excludedName string) string {
 	return f.node.findNodeForTable(table, excludedName, f.node.store.PlanWrite().GetMinWriteCount())
 }

@@ -66,7 +66,9 @@ func (f *Fitter) runFit(ctx context.Context, selected selection) (*aggregate.Res
 	}
 	job := f.newJob(selected)
 	if selected.plan.isUnsafe {
-		job.Priority = worker.PriorityNormal
+		job.HasNormalPriority = true
+	} else {
+		job.ProcessorCount = f.getProcessorCount()
 	}
 	_ = worker.VoteDirectory(job.CacheDirectory).WriteVotes(selected.revotes) // The fit computes what is missing.
 	f.collectVotes(ctx, selected.plan)
@@ -115,8 +117,15 @@ func (f *Fitter) ComputeVotes(
 }
 
 func (f *Fitter) computeVotes(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
+	limits := worker.Limits{MemoryLimit: f.MemoryLimit, ProcessorCount: f.getProcessorCount()}
+	if request.IsBackground {
+		limits.ProcessorCount = 1
+		if err := f.waitUntilUncongested(ctx); err != nil {
+			return nil, err
+		}
+	}
 	directory := filepath.Join(f.directory, delegatedDirectory, rand.Text())
-	return worker.ComputeVotes(ctx, request, directory, f.MemoryLimit, f.Node.ReadFile)
+	return worker.ComputeVotes(ctx, request, directory, limits, f.Node.ReadFile)
 }
 
 func (f *Fitter) waitForInvalidation(ctx context.Context, earlier *plan) {
@@ -137,7 +146,7 @@ func (f *Fitter) newJob(selected selection) *worker.Job {
 	p := selected.plan
 	job := &worker.Job{
 		Schemas: []string{p.table.Schema}, RevisionIndex: selected.selectRevision().GetNumber() - 1,
-		ColluderCount: p.membership.ColluderCount, MemoryLimit: f.MemoryLimit,
+		ColluderCount: p.membership.ColluderCount, Limits: worker.Limits{MemoryLimit: f.MemoryLimit},
 		CacheDirectory: string(f.getVoteDirectory(p.table.Name)),
 	}
 	for _, later := range p.table.LaterRevisions {

@@ -39,6 +39,8 @@ type Node interface {
 	StoreFile(ctx context.Context, content []byte, register func(context.Context, protocol.Layout) error) error
 	// CanStore reports whether enough nodes are writable for StoreFile.
 	CanStore() bool
+	// IsCongested reports whether uploads have lately queued.
+	IsCongested() bool
 	// IsResponsible reports whether the fits of table fall to this node.
 	IsResponsible(table string) bool
 	// IsNextResponsible reports whether they would fall to this node without the responsible one.

@@ -88,8 +88,9 @@ func (m *maintainer) refitIfDue(ctx context.Context, p *plan) {
 		m.checkModel(ctx, p.previous)
 	}
 	revotes, isRevoting := m.revoter.getRevotes()
+	delaysRevotes := isRevoting || (m.Node.IsCongested() && time.Since(m.schedule.lastFitEnd) < maxCongestionDelay)
 	selected := m.schedule.selectSources(p, revotes, time.Now())
-	if !m.schedule.isDue(selected, m.isOutdated || p.hasOutdatedBounds(), isRevoting, time.Now()) {
+	if !m.schedule.isDue(selected, m.isOutdated || p.hasOutdatedBounds(), delaysRevotes, time.Now()) {
 		if time.Now().After(m.schedule.retryTime) {
 			m.setFailure(m.table, m.schedule.recordOutcome(nil, time.Now()))
 		}

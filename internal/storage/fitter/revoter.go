@@ -155,7 +155,6 @@ func (r *revoter) runRound(ctx context.Context, p *plan) int {
 		selected.generators[index] = p.publishers[index].complete
 	}
 	job := r.newJob(selected)
-	job.Priority = worker.PriorityBackground
 	allPublishers, generators := job.Publishers, map[string][]generatorHistory{}
 	job.Publishers = nil
 	for _, index := range indexes {
@@ -173,7 +172,11 @@ func (r *revoter) runRound(ctx context.Context, p *plan) int {
 		delete(cached, publisher.Site)
 	}
 	r.resetRevotes(cached, true)
-	worker.DivideVotes(ctx, job.NewRequests(uncached, 1), r.computeLocally, r.listPeers(),
+	requests := job.NewRequests(uncached, 1)
+	for index := range requests {
+		requests[index].IsBackground = true
+	}
+	worker.DivideVotes(ctx, requests, r.computeLocally, r.listPeers(),
 		func(request protocol.VoteRequest, votes protocol.CachedVotes) {
 			site := request.Publishers[0].Site
 			if len(votes) > 0 && r.addRevote(site, revote{generators[site], votes}) >= maxRevoteSize {

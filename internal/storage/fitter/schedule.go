@@ -96,9 +96,9 @@ func (s *schedule) selectSources(p *plan, revotes map[string]revote, now time.Ti
 	return selected
 }
 
-// isDue takes isOutdated for a model that an earlier release fitted, or whose file is lost. isRevoting means that
-// more revotes will finish soon.
-func (s *schedule) isDue(selected selection, isOutdated, isRevoting bool, now time.Time) bool {
+// isDue takes isOutdated for a model that an earlier release fitted, or whose file is lost. With delaysRevotes, those
+// alone start no fit.
+func (s *schedule) isDue(selected selection, isOutdated, delaysRevotes bool, now time.Time) bool {
 	p := selected.plan
 	pause := now.Sub(s.lastFitEnd)
 	switch {
@@ -110,7 +110,7 @@ func (s *schedule) isDue(selected selection, isOutdated, isRevoting bool, now ti
 		interval := min(time.Duration(len(p.publishers))*fitIntervalPerPublisher, maxFitInterval)
 		return pause >= max(generatorPause, interval-s.lastFitDuration)
 	}
-	return selected.revoteCount > 0 && !isRevoting && pause >= max(minRowPause, rowPauseFactor*s.lastFitDuration)
+	return selected.revoteCount > 0 && !delaysRevotes && pause >= max(minRowPause, rowPauseFactor*s.lastFitDuration)
 }
 
 func (s *schedule) recordFit(selected selection, start, end time.Time) {

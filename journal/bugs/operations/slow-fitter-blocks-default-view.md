@@ -15,4 +15,4 @@ It costs a second combination whenever the first takes over 5 s. A fit for a new
 readers of the latest view wait for it: such fits run continuously while sites join.
 
 **Tests.** `TestNodeWithTheVotesHedgesEarlyAndNewGeneratorsAreHedgedToo`, `TestVoteHoldersFollowTheModelAndRestoreEachOther` and
-`TestOnlyAFitOfNormalPriorityKeepsThatOfTheNode`.
+`TestFitOfNormalPriorityKeepsThatOfTheNode`.

@@ -44,8 +44,8 @@ func runChild() error {
 	}
 	limitMemory(job.MemoryLimit)
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(1, int(job.MemoryLimit/memoryPerProcessor))))
-	if job.Priority == PriorityBackground {
-		runtime.GOMAXPROCS(1)
+	if job.ProcessorCount > 0 {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), job.ProcessorCount))
 	}
 	parent := &parentConnection{output: gob.NewEncoder(os.Stdout)}
 	go parent.receiveFiles(input)

@@ -26,7 +26,7 @@ type Peer func(context.Context, protocol.VoteRequest) (protocol.CachedVotes, err
 
 // ComputeVotes returns the cache entries of the request's publishers. directory holds them meanwhile.
 func ComputeVotes(
-	ctx context.Context, request protocol.VoteRequest, directory string, memoryLimit int64, readFile FileReader,
+	ctx context.Context, request protocol.VoteRequest, directory string, limits Limits, readFile FileReader,
 ) (protocol.CachedVotes, error) {
 	if request.FitVersion != aggregate.FitVersion {
 		return nil, protocol.NewError(
@@ -37,10 +37,7 @@ func ComputeVotes(
 	job := &Job{
 		Schemas: request.Schemas, RevisionIndex: request.RevisionIndex, Publishers: request.Publishers,
 		HeldRevisionIndexes: request.HeldRevisionIndexes,
-		CacheDirectory:      directory, MemoryLimit: memoryLimit, StopsAfterVotes: true,
-	}
-	if request.IsBackground {
-		job.Priority = PriorityBackground
+		CacheDirectory:      directory, Limits: limits, StopsAfterVotes: true,
 	}
 	if _, err := Run(ctx, job, readFile); err != nil {
 		return nil, err
@@ -62,7 +59,7 @@ func FillCache(ctx context.Context, job *Job, readFile FileReader, peers []Peer)
 	computeLocally := func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
 		part := *job
 		part.Publishers, part.ColluderCount, part.StopsAfterVotes = request.Publishers, 0, true
-		part.Priority = PriorityLow
+		part.HasNormalPriority = false
 		_, err := Run(ctx, &part, readFile)
 		return nil, err // The whole fit meets the same error, and reports it.
 	}
@@ -87,7 +84,7 @@ func (j *Job) NewRequests(publishers []aggregate.Publisher, chunkSize int) (requ
 	for chunk := range slices.Chunk(publishers, chunkSize) {
 		requests = append(requests, protocol.VoteRequest{
 			FitVersion: aggregate.FitVersion, Schemas: j.Schemas, RevisionIndex: j.RevisionIndex, Publishers: chunk,
-			HeldRevisionIndexes: j.HeldRevisionIndexes, IsBackground: j.Priority == PriorityBackground,
+			HeldRevisionIndexes: j.HeldRevisionIndexes,
 		})
 	}
 	return requests

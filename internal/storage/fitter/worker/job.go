@@ -14,6 +14,8 @@ import (
 
 // Job describes one fit.
 type Job struct {
+	Limits
+
 	// Schemas holds the canonical document of each revision of the table, and RevisionIndex selects the model's.
 	Schemas       []string
 	RevisionIndex int
@@ -23,24 +25,19 @@ type Job struct {
 	HeldRevisionIndexes []int
 	// CacheDirectory belongs to the fits of this table.
 	CacheDirectory string
-	// MemoryLimit is in bytes.
-	MemoryLimit int64
 	// StopsAfterVotes means that the job only fills the cache, and has an empty result.
 	StopsAfterVotes bool
-	Priority        Priority
+	// HasNormalPriority keeps the node's own priority, for a fit that ends an outage of the view.
+	HasNormalPriority bool
 }
 
-// Priority decides how a job shares the processors with uploads.
-type Priority int
-
-const (
-	// PriorityLow uses all processors, and yields to the node.
-	PriorityLow Priority = iota
-	// PriorityNormal is the node's own, for a fit that ends an outage of the view.
-	PriorityNormal
-	// PriorityBackground is PriorityLow on one processor.
-	PriorityBackground
-)
+// Limits bounds the resources of a job's process.
+type Limits struct {
+	// MemoryLimit is in bytes.
+	MemoryLimit int64
+	// ProcessorCount is zero for all processors.
+	ProcessorCount int
+}
 
 // jobStore is the aggregate.Store of the child process.
 type jobStore struct {

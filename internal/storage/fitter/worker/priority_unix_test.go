@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyAFitOfNormalPriorityKeepsThatOfTheNode(t *testing.T) {
-	getPriority := func(priority Priority) int {
-		command, input, _, err := startProcess(t.Context(), priority, io.Discard)
+func TestFitOfNormalPriorityKeepsThatOfTheNode(t *testing.T) {
+	getPriority := func(hasNormalPriority bool) int {
+		command, input, _, err := startProcess(t.Context(), hasNormalPriority, io.Discard)
 		require.NoError(t, err)
 		defer func() { _, _ = input.Close(), command.Wait() }()
 		value, err := syscall.Getpriority(syscall.PRIO_PROCESS, command.Process.Pid)
@@ -21,6 +21,5 @@ func TestOnlyAFitOfNormalPriorityKeepsThatOfTheNode(t *testing.T) {
 	}
 	expected, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
 	require.NoError(t, err)
-	require.Equal(t, expected, getPriority(PriorityNormal))
-	require.Equal(t, getPriority(PriorityLow), getPriority(PriorityBackground))
+	require.Equal(t, expected, getPriority(true))
 }

@@ -49,7 +49,7 @@ func Run(ctx context.Context, job *Job, readFile FileReader) (*aggregate.Result,
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var errorOutput bytes.Buffer
-	command, input, output, err := startProcess(ctx, job.Priority, &errorOutput)
+	command, input, output, err := startProcess(ctx, job.HasNormalPriority, &errorOutput)
 	if err != nil {
 		return nil, fmt.Errorf("start the fit process: %w", err)
 	}
@@ -68,7 +68,7 @@ func Run(ctx context.Context, job *Job, readFile FileReader) (*aggregate.Result,
 }
 
 func startProcess(
-	ctx context.Context, priority Priority, errorOutput io.Writer,
+	ctx context.Context, hasNormalPriority bool, errorOutput io.Writer,
 ) (*exec.Cmd, io.WriteCloser, io.Reader, error) {
 	executable, err := findExecutable()
 	if err != nil {
@@ -83,7 +83,7 @@ func startProcess(
 		return nil, nil, nil, err
 	}
 	start := startAtLowPriority
-	if priority == PriorityNormal {
+	if hasNormalPriority {
 		start = (*exec.Cmd).Start
 	}
 	if err := start(command); err != nil {

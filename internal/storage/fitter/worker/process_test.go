@@ -34,7 +34,12 @@ const testRowCount = 200
 func newJob(t *testing.T) *Job { return newSizedJob(t, 5) }
 
 func newSizedJob(t *testing.T, publisherCount byte) *Job {
-	job := &Job{Schemas: []string{testDocument}, ColluderCount: 1, MemoryLimit: 1 << 30, CacheDirectory: t.TempDir()}
+	job := &Job{
+		Schemas:        []string{testDocument},
+		ColluderCount:  1,
+		Limits:         Limits{MemoryLimit: 1 << 30},
+		CacheDirectory: t.TempDir(),
+	}
 	for index := range publisherCount {
 		generator := aggregate.Generator{
 			ID:          digest.Digest{index},
@@ -149,12 +154,12 @@ func TestDelegatedVotesGiveTheSameModelDespiteFailedAndPausedPeers(t *testing.T)
 			if len(peerRequests) > 0 {
 				return nil, errors.New("stopped")
 			}
-			return ComputeVotes(ctx, request, t.TempDir(), job.MemoryLimit, newFileReader(testDocument, &peerRequests))
+			return ComputeVotes(ctx, request, t.TempDir(), job.Limits, newFileReader(testDocument, &peerRequests))
 		},
 		func(ctx context.Context, request protocol.VoteRequest) (protocol.CachedVotes, error) {
 			defer firstCalls.Done()
 			request.FitVersion++
-			return ComputeVotes(ctx, request, t.TempDir(), job.MemoryLimit, nil)
+			return ComputeVotes(ctx, request, t.TempDir(), job.Limits, nil)
 		},
 		func(ctx context.Context, _ protocol.VoteRequest) (protocol.CachedVotes, error) {
 			firstCalls.Done()
