@@ -37,6 +37,16 @@ On one machine, with 48 sites, five storage nodes of which two were killed, and 
 | 35 | 4.9 s, 13.7 s | 2.0 s, 5.7 s |
 | 36 | 4.8 s, 7.7 s | 2.3 s, 3.5 s |
 
+On the cluster, one run then had a lag of 16 s at the median and 29 s at worst. Fits took 5 to 7 s on a quiet node, and 8 to 15 s under load.
+The fitting node survived that run too, so a takeover was checked only on one machine.
+
+## Congestion
+
+We assumed that niceness 10 protects uploads. With 2,000 sites at 150,000 batches a minute and two nodes down, dividing 125 votes on more rows
+cut the accepted rate from 127,000 to 89,000 for 15 s. Such votes now also wait while a node's uploads queue, for up to two minutes each.
+Another fit that starts then gets half of the processors, unless the table has no view. Neither rule was timed alone. Votes do not wait for a dead
+peer, which may stay dead.
+
 ## Options that were not built
 
 | Option | Fault |
@@ -51,7 +61,8 @@ A wrong guess was that bytes in place of CBOR floats would remove the decoding. 
 ## What remains
 
 A fit still combines all publishers, about 10 CPU ms for each, and under load it gets only what the node leaves. No function holds a
-fifth of that time. The lag is at most two fits, or one and the interval between them.
+fifth of that time. The lag is at most two fits, or one and the interval between them, so the goal of 20 s needs fits under 9.5 s.
+Computing a new generator's vote during the preceding fit would save about a second of each; it is not built.
 
 Course votes are no faster. With 34 measurements, one took 2.2 s on 20,000 rows and 7.2 s on 400,000, of which matrix products were
 28% and a step's features about a third. They gain only from the division, the smaller first vote and the background.
