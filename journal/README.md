@@ -52,6 +52,12 @@ experiments that preceded this code. Add a line here for each new entry.
 | [batch-kernels](batch-kernels.md) | The CPU time of sampling, inspecting and rendering a batch, and its limits | Its sampling and rendering, by [chain-sampler](chain-sampler.md#bytes-and-16-bit-lanes) and [fixed-point-scans](fixed-point-scans.md); its inspection, by [inspection-avx2](inspection-avx2.md) |
 | [inspection-avx2](inspection-avx2.md) | Inspecting labs and scans with AVX2, and its limits | |
 | [scan-small-sites](scan-small-sites.md) | Scan generators of small sites | |
+| [bounded-commands](bounded-commands.md) | Commands whose work does not grow with sites or history | |
+| [coordinator-memory](coordinator-memory.md) | A coordinator's memory | |
+| [directory-herds](directory-herds.md) | Who gets which part of the directory | |
+| [failure-at-scale](failure-at-scale.md) | A failure at the peak, with 1,600 sites | |
+| [ledger-background-work](ledger-background-work.md) | The leader's background work at 150,000 releases a minute | |
+| [vote-replication](vote-replication.md) | A refit costs what changed | |
 
 ## Screening
 

@@ -76,3 +76,4 @@ A time, a log line or a report depended on records, without noise.
 | [full-disk-burns-budget](full-disk-burns-budget.md) | On a nearly full disk, each fit paid and stored nothing |
 | [invalid-refresh-stops-site](invalid-refresh-stops-site.md) | A generator that drew no valid batch replaced a working one |
 | [unannounced-generator-reported-missing](unannounced-generator-reported-missing.md) | With `--announce-at`, `site publish` advised another fit |
+| [publish-reveals-fit-end](publish-reveals-fit-end.md) | `site publish` shows the exchange when a refresh ends |

@@ -75,6 +75,7 @@ The reader guessed which records are one patient or one visit. Each guess merged
 | [course-start-date-two-spellings](course-start-date-two-spellings.md) | One start date counted as two stays |
 | [course-stay-level-event](course-stay-level-event.md) | A flag of the whole stay was an event at its start |
 | [survival-second-stay-merges](survival-second-stay-merges.md) | Two stays merged in a survival table |
+| [stays-in-separate-files-merge](stays-in-separate-files-merge.md) | Stays in separate files merged into one course |
 
 ## Units and ages were inferred from names
 
@@ -227,3 +228,5 @@ Workbooks, arrays, images and notations that mean different things in different 
 | [course-static-record-without-time](course-static-record-without-time.md) | A static record was omitted for lacking a time |
 | [course-step-ignores-order-by](course-step-ignores-order-by.md) | A step's value depended on the order of the file |
 | [survival-refresh-refused](survival-refresh-refused.md) | An unchanged survival export was refused as a refresh |
+| [oversized-input-exhausts-memory](oversized-input-exhausts-memory.md) | A long FHIR line, or too many rows, exhausted the memory |
+| [split-number-with-a-faulty-cell](split-number-with-a-faulty-cell.md) | An unquoted `1,250` was read as two values if a later cell was faulty |

@@ -82,6 +82,9 @@ A report was derived from a proxy for what it claimed.
 | [generator-recall-stalls-ledger](generator-recall-stalls-ledger.md) | The recall of a generator stalled the ledger |
 | [status-reading-ok-with-empty-disks](status-reading-ok-with-empty-disks.md) | `alliance status` said `ok reading` while no batch was readable |
 | [last-ping-crashes-site](last-ping-crashes-site.md) | A site could crash when its last stream to a storage node ended |
+| [calibration-stalls-the-leader](calibration-stalls-the-leader.md) | The leader stalled while many sites calibrated |
+| [slow-fitter-blocks-default-view](slow-fitter-blocks-default-view.md) | A slow or starved fit kept a withdrawn view closed |
+| [status-hides-loss-behind-a-layout-tile](status-hides-loss-behind-a-layout-tile.md) | Status called reading healthy while every catalog preceded a lost tile |
 
 ## Finding and keeping a leader
 

@@ -37,6 +37,7 @@ A pinned read depended on, or believed, something that was not part of the signe
 | [model-deadline-not-unavailable](model-deadline-not-unavailable.md) | A deadline during a model's download is not `ErrUnavailable` |
 | [view-coverage-after-recall](view-coverage-after-recall.md) | After a recall, versions served a view below the coverage limit |
 | [busy-link-bypasses-cache](busy-link-bypasses-cache.md) | Jobs abandoned a healthy cache on a busy link |
+| [slow-node-is-not-hedged](slow-node-is-not-hedged.md) | One slow storage node slows every pull |
 
 ## An outside protocol or a flag was read differently
 
@@ -69,3 +70,6 @@ Delta Sharing, HTTP proxies, flags and output directories have rules that the co
 | [meds-pull-fails-on-linked-data-directory](meds-pull-fails-on-linked-data-directory.md) | A MEDS pull failed if `data` was a symbolic link |
 | [pull-accepts-other-parquet-files](pull-accepts-other-parquet-files.md) | `pool pull` accepted a tree that held another pull |
 | [scan-draws-not-nested](scan-draws-not-nested.md) | A smaller draw of scans shared no row with a larger one |
+| [site-name-selects-a-split](site-name-selects-a-split.md) | A site's name selects a Hugging Face split |
+| [unknown-table-kind-fails-all-tables](unknown-table-kind-fails-all-tables.md) | A table of an unknown kind fails all tables |
+| [unwritable-profile-accepts-rollback](unwritable-profile-accepts-rollback.md) | A client with an unwritable profile accepts a rollback |

@@ -173,6 +173,8 @@ A backup depended on files that it did not check or wait for.
 | [returned-file-is-never-copied](returned-file-is-never-copied.md) | Backups never copied a file that returned after its abandonment |
 | [half-connected-coordinator-hides-declare-lost](half-connected-coordinator-hides-declare-lost.md) | One half-connected coordinator made the status advise `restore` instead of `declare-lost` |
 | [silent-coordinator-never-rejoins](silent-coordinator-never-rejoins.md) | After a new pool ID, an intact coordinator stayed out, and nothing said why |
+| [old-profiles-ignore-unknown-storage-nodes](old-profiles-ignore-unknown-storage-nodes.md) | Coordinators with old disks and profiles ignored the storage nodes that were added since |
+| [refused-holder-counts-as-lost](refused-holder-counts-as-lost.md) | `abandon-lost-files` gave up the files of a running node with a retired certificate |
 
 ## An order of lineages or epochs outranked evidence, or a restore forgot
 
@@ -190,3 +192,4 @@ A backup depended on files that it did not check or wait for.
 | [paused-node-blocks-tile-restore](paused-node-blocks-tile-restore.md) | One silent storage node stopped the restore of tiles and files |
 | [restore-readmits-stolen-node](restore-readmits-stolen-node.md) | A restore gives a removed storage node the new keys |
 | [restore-unblocks-recalled-generator](restore-unblocks-recalled-generator.md) | After a new pool ID, a generator's recall cannot be repeated |
+| [restore-readmits-an-answering-node](restore-readmits-an-answering-node.md) | A restore made a removed storage node a member again if it answered |

@@ -35,6 +35,8 @@
 | [steps-lost-at-small-sites](steps-lost-at-small-sites.md) | Survival times in a plain table kept 40% of the first year's deaths |
 | [unchecked-chain-features](unchecked-chain-features.md) | The chain's sensitivity assumed finite features |
 | [attack-benchmark-misses-its-cache](attack-benchmark-misses-its-cache.md) | `cirrus-bench attack` missed its cache at every run |
+| [joined-equalities-favor-missing-cells](joined-equalities-favor-missing-cells.md) | Equalities joined by AND made cells missing |
+| [quality-report-approves-distorted-columns](quality-report-approves-distorted-columns.md) | The quality report approved generators that distort a column |
 
 ## The view combined unlike publishers
 
@@ -47,3 +49,5 @@
 | [stratum-gets-adult-label-effects](stratum-gets-adult-label-effects.md) | The view gave children the adults' effects on the label |
 | [small-stratum-follows-noise](small-stratum-follows-noise.md) | A stratum of small sites took its privacy noise for its effects |
 | [refresh-keeps-weakened-effect](refresh-keeps-weakened-effect.md) | After a refresh, the view kept an effect that had weakened |
+| [bound-fails-within-a-stratum](bound-fails-within-a-stratum.md) | The card's bound did not hold within a stratum |
+| [new-outcome-gives-children-adult-shares](new-outcome-gives-children-adult-shares.md) | A new outcome gave children the adults' shares |

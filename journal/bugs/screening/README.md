@@ -38,6 +38,7 @@ An order statistic or a redraw tolerated one wrong site too few.
 | [stratum-shares-are-rescaled](stratum-shares-are-rescaled.md) | One dishonest site gave a fifth of the view one age |
 | [validator-frames-storage-node](validator-frames-storage-node.md) | One validator made the audit report blame a correct storage node |
 | [omitted-class-floor-was-marginal](omitted-class-floor-was-marginal.md) | A new assertion on mislabeled scans failed in three runs of ten |
+| [range-backdoor-passes](range-backdoor-passes.md) | Panels accepted two thirds of the workloads' range backdoor |
 
 ## A window is state on one node
 

@@ -66,6 +66,9 @@ A shard or a quorum was counted that did not exist, or was rewritten without nee
 | [lost-files-block-repair](lost-files-block-repair.md) | Lost files stopped the repair of every later file |
 | [refused-layout-blocks-migration](refused-layout-blocks-migration.md) | A refused layout blocked a migration silently |
 | [unreadable-shards-recalled-as-lost](unreadable-shards-recalled-as-lost.md) | `abandon-lost-files` recalled batches whose shards a running node could not open |
+| [node-accepts-later-cluster-version](node-accepts-later-cluster-version.md) | A storage node ran on the data of a later release |
+| [site-exceeds-connection-limit](site-exceeds-connection-limit.md) | A site exceeded its connection limit while storage nodes were slow |
+| [status-ignores-unreadable-segments](status-ignores-unreadable-segments.md) | The status said `ok reading` while the only holder could not open its segments |
 
 ## A decision on a lost file used stale or partial evidence
 
