@@ -90,7 +90,10 @@ func parseRuns(input []byte, version byte, fileSize int) (runs []codedRun, frame
 		return int(value)
 	}
 	end := 0
-	for range readField() {
+	runCount := readField()
+	const maxReservedCount = 256
+	runs = make([]codedRun, 0, min(runCount, maxReservedCount))
+	for range runCount {
 		var run codedRun
 		run.offset = end + readField()
 		run.groupCount = readField()

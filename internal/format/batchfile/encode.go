@@ -99,7 +99,7 @@ type fileWriter struct {
 	elements []format.SchemaElement
 	chunks   []format.ColumnChunk
 
-	// Buffers reused across columns.
+	// Buffers reused across columns. presentCodes is valid only in writeColumns.
 	dictionary, bitmap, presentCodes, prefix []byte
 }
 
@@ -109,8 +109,9 @@ func writeColumns(b *batch.Batch, capacity int) *fileWriter {
 		elements:     make([]format.SchemaElement, 1, len(b.Columns)+1),
 		chunks:       make([]format.ColumnChunk, 0, len(b.Columns)+1),
 		bitmap:       make([]byte, countGroups(b.RowCount)),
-		presentCodes: make([]byte, b.RowCount+codePadding),
+		presentCodes: bufferpool.Get(b.RowCount + codePadding),
 	}
+	defer bufferpool.Put(writer.presentCodes)
 	for index := range b.Columns {
 		column := &b.Schema.Columns[index]
 		cells := getStoredCells(b, index)

@@ -245,11 +245,14 @@ func decodeResponse(response *http.Response, unmarshal func([]byte, any) error, 
 	if response.StatusCode < http.StatusMultipleChoices {
 		reader = idle.NewReader(response.Request.Context(), reader)
 	}
-	body, err := io.ReadAll(reader)
+	// A buffer that grows would allocate twice the size of the body.
+	const maxReservedSize = 4 << 20
+	body := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxReservedSize)+bytes.MinRead))
+	_, err := body.ReadFrom(reader)
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return err
 	}
-	return unmarshal(body, target)
+	return unmarshal(body.Bytes(), target)
 }
 
 // ReadResponse decodes the output of WriteResponse into target, and closes the body. It reports its

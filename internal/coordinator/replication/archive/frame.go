@@ -81,9 +81,12 @@ func readFrame(input io.Reader) (*Frame, error) {
 	if crc32.Checksum(record, castagnoli) != binary.BigEndian.Uint32(header[4:]) {
 		return nil, errDamaged
 	}
-	frame := &Frame{encodedSize: headerSize + int64(size)}
-	if err := recordFormat.Unmarshal(record, frame); err != nil {
+	var decoded struct {
+		End     protocol.ArchivePosition
+		Payload codec.BorrowedBytes
+	}
+	if err := recordFormat.Unmarshal(record, &decoded); err != nil {
 		return nil, fmt.Errorf("read the ledger archive: %w", err)
 	}
-	return frame, nil
+	return &Frame{decoded.End, decoded.Payload, headerSize + int64(size)}, nil
 }

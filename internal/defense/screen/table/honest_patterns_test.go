@@ -96,7 +96,10 @@ func TestPureTailPassesIfOtherSitesShareItsEffect(t *testing.T) {
 	for seed := range sites {
 		sites[seed] = ListEffects(drawRareTail(10+uint64(seed), 0.6), false)
 	}
-	failures = listFailures(ListReferenceChecks(), applyEffects(reference, check.FindSharedEffects(sites, 1)).Measure(pure))
+	failures = listFailures(
+		ListReferenceChecks(),
+		applyEffects(reference, check.FindSharedEffects(sites, 1)).Measure(pure),
+	)
 	require.Contains(t, failures, "label_range", "with a moderate shared effect")
 }
 

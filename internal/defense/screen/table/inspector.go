@@ -46,7 +46,10 @@ func (i *Inspector) SetVersion5Rules(hasVersion5Rules bool) {
 	i.hasVersion5Rules.Store(hasVersion5Rules)
 }
 
-var valueScanPool bufferpool.Scratch[valueScan]
+var (
+	valueScanPool bufferpool.Scratch[valueScan]
+	windowRowPool bufferpool.Scratch[[]uint32]
+)
 
 // Inspect returns the statistics of ListInspectionChecks. It does not retain b.
 func (i *Inspector) Inspect(b *batch.Batch) check.Statistics {
@@ -109,7 +112,10 @@ func (i *Inspector) Commit(b *batch.Batch, statistics check.Statistics, threshol
 		return
 	}
 	selected, majorityClass := selectWindowRows(b)
-	for rows := bitset.ListDenseRows(nil, selected); len(rows) > 0; {
+	buffer := windowRowPool.Get()
+	defer windowRowPool.Put(buffer)
+	*buffer = bitset.ListDenseRows(*buffer, selected)
+	for rows := *buffer; len(rows) > 0; {
 		if i.window.rowCount == 0 {
 			i.thinnedClass = majorityClass
 		} else if i.thinnedClass != majorityClass {
