@@ -52,6 +52,8 @@ It leaves out passes 4 and 5.
 
 `TestReadsOfACommandDoNotGrowWithSitesOrHistory` counts the reads of 20 cases with 4 times the sites, and with 16 times the history. Seven failed before.
 
+On 30 machines, with [the smaller directories](directory-herds.md), 1,600 sites then calibrated in 2 s. Before, calls to the leader had timed out for 35 s.
+
 ## Left
 
 - A model reads its sources and all recalls. A suspension, a new colluder count and a change of a table read each site once, and so do the commands of key rotations and restores, which the test omits.

@@ -20,3 +20,5 @@ One cache was bounded only by its count of 65,536 records. A policy of 2,000 val
 | **At most 640 MiB of growth, within 50% to 300%** (package `gclimit`) | 1,228 MiB resident. The leader took 2.10 CPU ms a release, against 2.11. |
 
 Each is one run. A second one with `GOGC=300` reached 2,257 MiB, but shared its cores with other work.
+
+On 30 machines, `failure_at_scale` then peaked at 1.6 GiB, against 3.0 before. That build also had the [smaller directories](directory-herds.md).

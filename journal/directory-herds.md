@@ -25,3 +25,5 @@ These gains are counted in bytes and reads (`TestDirectoryOmitsWhatTheCallerDoes
 ## Left
 
 A join still sends all members to each storage node. Joins are rare, and a node's poll merges those that it has missed.
+
+A storage node's poll has one timeout of 3 s across its retries, and a new leader holds it for 2 s again. So after a failover, a node may copy the directory from the others once, and warn.
