@@ -105,6 +105,13 @@ func TestPoolBackupAloneRestoresEveryFile(t *testing.T) {
 	report := c.restoreFiles(location)
 	require.Empty(t, report.Problems)
 	require.GreaterOrEqual(t, report.CopiedFileCount, int64(len(c.acknowledged)))
+	// A check from before the restore may still abandon a recalled batch, until a node finds that it has returned.
+	c.waitForBackgroundPasses()
+	leader := c.OpenClient(c.Coordinators[0].Name)
+	c.WaitUntil(func(t *assert.CollectT) {
+		require.True(t, c.getStatus(t, c.Storage[0]).IsFullyRedundant)
+		require.False(t, slices.ContainsFunc(c.listCatalogLayouts(t, leader), isAbandoned))
+	})
 	require.Zero(t, c.restoreFiles(location).CopiedFileCount)
 	c.requireAllFiles(c.Storage[4])
 	c.waitForFullRedundancy(c.Storage...)
@@ -248,15 +255,21 @@ func (c *sealedCluster) restoreFromBackupAlone(location *backupLocation) {
 	c.restoreAsNewPool(options)
 }
 
+// listCatalogLayouts asks the first storage node. Unlike listLayouts, it is not limited to a few tiles.
+func (c *testCluster) listCatalogLayouts(t require.TestingT, caller *rpc.Client) []protocol.Layout {
+	request := protocol.CatalogRequest{Lineage: c.GetDirectory().PoolOrigin.GetLineage()}
+	catalog, err := rpc.Call(c.t.Context(), caller, c.Storage[0].Address, protocol.GetCatalogChanges, request)
+	require.NoError(t, err)
+	return catalog.Layouts
+}
+
 func (c *testCluster) abandonEveryLostFile() {
 	leader := c.OpenClient(c.Coordinators[0].Name)
 	c.WaitUntil(func(t *assert.CollectT) {
 		require.NoError(t, operator.AbandonLostFiles(c.t.Context(), c.OperatorClient, func(protocol.LostFile) {}))
 		address := c.Storage[0].Address
-		catalog, err := rpc.Call(c.t.Context(), leader, address, protocol.GetCatalogChanges, protocol.CatalogRequest{})
-		require.NoError(t, err)
 		var keptFiles []digest.Digest
-		for _, layout := range slices.DeleteFunc(catalog.Layouts, isAbandoned) {
+		for _, layout := range slices.DeleteFunc(c.listCatalogLayouts(t, leader), isAbandoned) {
 			keptFiles = append(keptFiles, layout.FileDigest)
 		}
 		unreadable, err := rpc.Call(c.t.Context(), c.OperatorClient, address, protocol.ListUnreadableFiles, keptFiles)

@@ -166,7 +166,10 @@ func TestCompressedFileIsRepairedAndServedUnchanged(t *testing.T) {
 func TestWideCodeSurvivesAMinorityAndNarrowsWithoutANode(t *testing.T) {
 	c := startCluster(t, 5)
 	uploadNode := c.Storage[0]
-	require.Equal(t, 2, c.findLayout(c.publishBatches(uploadNode, 1)).DataShardCount, "the write rate is low")
+	normalRelease := c.publishBatches(uploadNode, 1)
+	require.LessOrEqual(t, c.findLayout(normalRelease).DataShardCount, 2, "the write rate is low")
+	// A write that was slow enough to be hedged has one data shard until it is re-encoded.
+	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, 2, c.findLayout(normalRelease).DataShardCount) })
 	uploadNode.Options.WideCodeRate = 1
 	uploadNode.Restart()
 	var wideRelease protocol.Release

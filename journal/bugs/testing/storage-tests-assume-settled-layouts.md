@@ -1,0 +1,18 @@
+# Two storage tests assumed that the layouts had settled
+
+**Found by** running the tests on oversubscribed cores, with the process paused at random for up to 0.9 s (`SIGSTOP`). Load alone
+showed neither failure.
+
+**`TestPoolBackupAloneRestoresEveryFile`** failed in 2 of 176 paused runs: its second restore copied files. In the run that was
+traced, they were readable but marked as abandoned. A node gives up a recalled batch whose loss is certain, and a restore writes
+the shards without a ledger command, so a check from before the restore can commit after it. The nodes clear the mark by
+themselves, and the test now waits for that. The first guess, the 0.5 s probe of a tile, timed out in no failing run that was traced,
+but it can still cause such a copy.
+
+**`TestMovedFilesShrinkOnceSpaceIsLow`** found 3 data shards where a move keeps 2. The likely cause is a hedged first write, whose degraded
+layout a migration rewrites. It now waits for full redundancy first. `TestWideCodeSurvivesAMinorityAndNarrowsWithoutANode` had the same
+assumption.
+
+Afterwards, each passed 56 of 56 paused runs, which is too few to prove the absence of so rare a failure.
+
+Two tests of upload hedges raced a TLS handshake against real timers. They never failed here, and now run on a simulated clock.
