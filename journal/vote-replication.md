@@ -38,7 +38,7 @@ On one machine, with 48 sites, five storage nodes of which two were killed, and 
 | 36 | 4.8 s, 7.7 s | 2.3 s, 3.5 s |
 
 On the cluster, one run then had a lag of 16 s at the median and 29 s at worst. Fits took 5 to 7 s on a quiet node, and 8 to 15 s under load.
-The fitting node survived that run too, so a takeover was checked only on one machine.
+The fitting node survived that run too, so a takeover was checked only on one machine: with 48 sites, the successor fitted four models without dividing any votes, and the lag stayed under 5.2 s.
 
 ## Congestion
 
