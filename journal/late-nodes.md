@@ -67,6 +67,7 @@ trip, or 1.6 MB/s, and the ledger writes about 4. So a burst takes seconds to co
 leader's whole region failed. A failover took 2.2 s before and after.
 
 Not changed: the permits' targets follow the median round trip, in which a node that was never reached counts as zero. A node that starts while a region is down thus keeps the target of one site.
+Since 0.8.0 such a node counts as the farthest one measured (`TestUnreachedPeersDoNotShortenTheRoundTrip`; the gain was not timed).
 
 ## Left
 
