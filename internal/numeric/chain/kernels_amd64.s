@@ -396,6 +396,7 @@ TEXT ·lookUpFeaturesAVX2(SB), NOSPLIT, $0-40
 	MOVQ cells+16(FP), DX
 	MOVQ cellCodes+24(FP), BX
 	MOVQ table+32(FP), SI
+	MOVQ $0x00000006, DI
 	XORQ DI, DI
 
 rows:
@@ -476,6 +477,179 @@ rows:
 	ADDQ         $0x10, AX
 	ADDQ         $0x00000020, DI
 	CMPQ         DI, $0x00000100
+	JL           rows
+	VZEROUPPER
+	RET
+
+// func rankFeaturesAVX2(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)
+// Requires: AVX, AVX2, BMI2, POPCNT
+TEXT ·rankFeaturesAVX2(SB), NOSPLIT, $0-40
+	MOVQ codes+0(FP), AX
+	MOVQ features+8(FP), CX
+	MOVQ cells+16(FP), DX
+	MOVQ cellCodes+24(FP), BX
+	MOVQ table+32(FP), SI
+	MOVQ $0x00000006, DI
+	XORQ R8, R8
+
+rows:
+	MOVWLZX      (DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y0
+	MOVWLZX      16(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y1
+	VPBLENDD     $0xf0, Y1, Y0, Y0
+	MOVWLZX      2(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y1
+	MOVWLZX      18(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y2
+	VPBLENDD     $0xf0, Y2, Y1, Y1
+	VPUNPCKLWD   Y1, Y0, Y0
+	MOVWLZX      4(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y1
+	MOVWLZX      20(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y2
+	VPBLENDD     $0xf0, Y2, Y1, Y1
+	MOVWLZX      6(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y2
+	MOVWLZX      22(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y3
+	VPBLENDD     $0xf0, Y3, Y2, Y2
+	VPUNPCKLWD   Y2, Y1, Y1
+	MOVWLZX      8(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y2
+	MOVWLZX      24(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y3
+	VPBLENDD     $0xf0, Y3, Y2, Y2
+	MOVWLZX      10(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y3
+	MOVWLZX      26(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y4
+	VPBLENDD     $0xf0, Y4, Y3, Y3
+	VPUNPCKLWD   Y3, Y2, Y2
+	MOVWLZX      12(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y3
+	MOVWLZX      28(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y4
+	VPBLENDD     $0xf0, Y4, Y3, Y3
+	MOVWLZX      14(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y4
+	MOVWLZX      30(DX)(R8*1), R9
+	SHRXQ        DI, R9, R10
+	SHRXQ        R9, (BX)(R10*8), R9
+	POPCNTQ      R9, R9
+	MOVBLZX      2056(BX)(R10*1), R10
+	SUBQ         R9, R10
+	MOVBLZX      2313(BX)(R10*1), R9
+	VPBROADCASTQ (SI)(R9*8), Y5
+	VPBLENDD     $0xf0, Y5, Y4, Y4
+	VPUNPCKLWD   Y4, Y3, Y3
+	VPUNPCKLDQ   Y1, Y0, Y4
+	VPUNPCKLDQ   Y3, Y2, Y5
+	VPUNPCKLQDQ  Y5, Y4, Y6
+	VMOVDQU      Y6, (CX)(R8*1)
+	VPUNPCKHQDQ  Y5, Y4, Y4
+	VMOVDQU      Y4, 256(CX)(R8*1)
+	VPUNPCKHDQ   Y1, Y0, Y0
+	VPUNPCKHDQ   Y3, Y2, Y1
+	VPUNPCKLQDQ  Y1, Y0, Y2
+	VMOVDQU      Y2, 512(CX)(R8*1)
+	VPUNPCKHQDQ  Y1, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPACKUSWB    X1, X0, X1
+	VMOVDQU      X1, (AX)
+	ADDQ         $0x10, AX
+	ADDQ         $0x00000020, R8
+	CMPQ         R8, $0x00000100
 	JL           rows
 	VZEROUPPER
 	RET
