@@ -3,7 +3,6 @@ package chain
 import (
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 
@@ -98,7 +97,6 @@ type program struct {
 	cellCodes     *cellTable
 	featureTables []featureTable
 	firstPair     int
-	ranks         *cellTable
 	// These are cellCodes and featureTables for searchFeatures.
 	cellTree   *searchTree
 	pairTables []simd.WordTable
@@ -126,9 +124,6 @@ func newProgram(step *Step, firstPair int) program {
 		if step.Missing == nil {
 			p.nodes = append(p.nodes, nodeProgram{intercept: math.MinInt16})
 		}
-	}
-	if UseRank && len(step.Levels) == 0 {
-		p.ranks = newRanks(p.cellCodes)
 	}
 	if searchFeatures != nil {
 		p.cellTree, p.pairTables = newSearchTree(p.cellCodes), newPairTables(step.Features)
@@ -189,10 +184,6 @@ func (p *program) lookUpCells(g *rowGroup, codes *[groupRowCount]byte, cellCodes
 	}
 	for index := range p.featureTables {
 		features := (*[pairsPerLookup]vector)(g.features[p.firstPair+index*pairsPerLookup:])
-		if p.ranks != nil && cellCodes == p.cellCodes {
-			rankFeaturesAVX2(codes, features, g.cells, p.ranks, &p.featureTables[index])
-			continue
-		}
 		lookUpFeatures(codes, features, g.cells, cellCodes, &p.featureTables[index])
 	}
 }
@@ -229,21 +220,4 @@ func (p *program) drawRestLevels(g *rowGroup) {
 			g.cells[row] = int16(restLevels[index])
 		}
 	}
-}
-
-var UseRank = os.Getenv("RANK") != ""
-
-func newRanks(c *cellTable) *cellTable {
-	r := new(cellTable)
-	rank := 0
-	r[257*9] = c[0]
-	for cell := range 257 * 64 {
-		if cell+1 < len(c) && c[cell+1] > c[cell] {
-			r[cell/8] |= 1 << (cell % 8)
-			rank++
-			r[257*9+rank] = c[cell+1]
-		}
-		r[257*8+cell/64] = byte(rank)
-	}
-	return r
 }

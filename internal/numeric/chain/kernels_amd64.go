@@ -17,9 +17,6 @@ func drawCellsAVX2(cells *[128]int16, outputs *[3][128]int16, noise *[128]int16,
 func lookUpFeaturesAVX2(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)
 
 //go:noescape
-func rankFeaturesAVX2(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)
-
-//go:noescape
 func prefetchOperandsAMD64(codes *[128]byte, noise *[128]int16, missingNoise *[128]int16)
 
 //go:noescape

@@ -25,8 +25,7 @@ func main() {
 	emitSumBlocks()
 	emitKeepBestChoice()
 	emitDrawCells()
-	emitLookUpFeatures(false)
-	emitLookUpFeatures(true)
+	emitLookUpFeatures()
 	emitPrefetchOperands()
 	emitSumBlocksAVX512()
 	emitSearchFeatures()
@@ -167,33 +166,21 @@ func emitDrawCells() {
 }
 
 // emitLookUpFeatures uses scalar loads, which are faster than a gather.
-func emitLookUpFeatures(isRank bool) {
+func emitLookUpFeatures() {
 	const laneRowCount, pairCount = 8, 3
 	TEXT(
-		map[bool]string{false: "lookUpFeaturesAVX2", true: "rankFeaturesAVX2"}[isRank],
+		"lookUpFeaturesAVX2",
 		NOSPLIT,
 		"func(codes *[128]byte, features *[3][128]int16, cells *[128]int16, cellCodes *[16385]byte, table *[256][4]int16)",
 	)
 	Pragma("noescape")
 	codes, features, cells := loadPointer("codes"), loadPointer("features"), loadPointer("cells")
 	cellCodes, table := loadPointer("cellCodes"), loadPointer("table")
-	six := GP64()
-	MOVQ(U32(6), six)
 	emitRowLoop(registerSize, func(offset reg.Register) {
 		loadEntry := func(row int) reg.VecVirtual {
 			index, entry := GP64(), YMM()
 			MOVWLZX(cells.Idx(offset, 1).Offset(2*row), index.As32())
-			if isRank {
-				word := GP64()
-				SHRXQ(six, index, word)
-				SHRXQ(index, cellCodes.Idx(word, 8), index)
-				POPCNTQ(index, index)
-				MOVBLZX(cellCodes.Idx(word, 1).Offset(257*8), word.As32())
-				SUBQ(index, word)
-				MOVBLZX(cellCodes.Idx(word, 1).Offset(257*9), index.As32())
-			} else {
-				MOVBLZX(cellCodes.Idx(index, 1), index.As32())
-			}
+			MOVBLZX(cellCodes.Idx(index, 1), index.As32())
 			VPBROADCASTQ(table.Idx(index, 8), entry)
 			return entry
 		}
