@@ -58,6 +58,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [failure-at-scale](failure-at-scale.md) | A failure at the peak, with 1,600 sites | |
 | [ledger-background-work](ledger-background-work.md) | The leader's background work at 150,000 releases a minute | |
 | [vote-replication](vote-replication.md) | A refit costs what changed | |
+| [late-uploads](late-uploads.md) | Late uploads take only the spare capacity | |
 
 ## Screening
 
@@ -179,6 +180,7 @@ experiments that preceded this code. Add a line here for each new entry.
 | [lost-files](lost-files.md) | Only the operator gives up a file | |
 | [storage-retention](storage-retention.md) | What a storage node keeps, and the space that it holds back | |
 | [disk-errors](disk-errors.md) | One rule for disk errors | |
+| [disk-contention](disk-contention.md) | Overload on one machine, where the disk sets the ceiling | |
 
 ## Load and speed
 

@@ -42,3 +42,14 @@ func (m *Memory) Set(key, value []byte) {
 
 // Delete implements ReadWriter.
 func (m *Memory) Delete(key []byte) { m.tree.Delete(pair{key: key}) }
+
+// DeleteRun implements RunDeleter. It deletes the whole range, as a replica's disk does.
+func (m *Memory) DeleteRun(keys [][]byte) {
+	var inRange [][]byte
+	for key := range m.Scan(keys[0], append(bytes.Clone(keys[len(keys)-1]), 0)) {
+		inRange = append(inRange, key)
+	}
+	for _, key := range inRange {
+		m.Delete(key)
+	}
+}

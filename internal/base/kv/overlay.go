@@ -26,6 +26,8 @@ type overlayEntry struct {
 type Change struct {
 	Key                string
 	OldValue, NewValue []byte
+	// IsAdjacent means that this change and the previous one are deletions, and no key lies between theirs.
+	IsAdjacent bool
 }
 
 // NewOverlay returns an Overlay without writes. base must not change while it is in use.

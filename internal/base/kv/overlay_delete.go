@@ -1,13 +1,17 @@
 package kv
 
-// DeleteScanned deletes keys whose OldValue a Scan has just yielded, without reading them again.
+// DeleteScanned deletes keys whose OldValue a Scan has just yielded, without reading them again. The caller must not
+// write a key within a run of pairs with IsAdjacent afterwards.
 func (o *Overlay) DeleteScanned(pairs []Change) {
+	followsNewWrite := false
 	for _, pair := range pairs {
 		key := []byte(pair.Key)
-		if entry := o.getEntry(key); !entry.isWritten {
-			entry.OldValue = pair.OldValue
-			entry.isRead = true
+		entry := o.getEntry(key)
+		if !entry.isWritten {
+			entry.OldValue, entry.isRead = pair.OldValue, true
+			entry.IsAdjacent = pair.IsAdjacent && followsNewWrite
 		}
+		followsNewWrite = !entry.isWritten
 		o.Delete(key)
 	}
 }

@@ -41,12 +41,8 @@ func commitChanges(store kv.ReadWriter, changes []kv.Change) {
 	var difference uint64
 	for _, change := range changes {
 		difference += hashPair(change.Key, change.NewValue) - hashPair(change.Key, change.OldValue)
-		if change.NewValue == nil {
-			store.Delete([]byte(change.Key))
-		} else {
-			store.Set([]byte(change.Key), change.NewValue)
-		}
 	}
+	kv.WriteChanges(store, changes)
 	if len(changes) > 0 && HasClusterVersion(store, protocol.ClusterVersion2) {
 		changeSum.set(store, changeSum.get(store)+difference)
 	}

@@ -147,12 +147,18 @@ func (c SealTile) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	}
 	var checksum uint64
 	var deletions []kv.Change
+	followsDeletion := false
 	for key, value := range tx.Scan(s.makeKey(c.Start), s.makeKey(c.End)) {
 		index := s.parseKey(key)
 		checksum = addChecksum(checksum, index, value)
-		if _, isRetained := slices.BinarySearch(c.RetainedIndexes, index); !isRetained {
-			deletions = append(deletions, kv.Change{Key: string(key), OldValue: bytes.Clone(value)})
+		_, isRetained := slices.BinarySearch(c.RetainedIndexes, index)
+		if !isRetained {
+			deletions = append(
+				deletions,
+				kv.Change{Key: string(key), OldValue: bytes.Clone(value), IsAdjacent: followsDeletion},
+			)
 		}
+		followsDeletion = !isRetained
 	}
 	// A release may have been decided, or a layout replaced, since the tile was built.
 	if checksum != c.Checksum {

@@ -69,6 +69,8 @@ A shard or a quorum was counted that did not exist, or was rewritten without nee
 | [node-accepts-later-cluster-version](node-accepts-later-cluster-version.md) | A storage node ran on the data of a later release |
 | [site-exceeds-connection-limit](site-exceeds-connection-limit.md) | A site exceeded its connection limit while storage nodes were slow |
 | [status-ignores-unreadable-segments](status-ignores-unreadable-segments.md) | The status said `ok reading` while the only holder could not open its segments |
+| [inspection-windows-fill-memory](inspection-windows-fill-memory.md) | A storage node took nine times its `--memory-mib` |
+| [snapshot-scans-sealed-records](snapshot-scans-sealed-records.md) | A ledger snapshot timed out on records that were already sealed |
 
 ## A decision on a lost file used stale or partial evidence
 

@@ -160,6 +160,15 @@ func (w stateWriter) Set(key, value []byte) { w.transaction.Set(w.addPrefix(key)
 
 func (w stateWriter) Delete(key []byte) { w.transaction.Delete(w.addPrefix(key)) }
 
+// DeleteRun implements kv.RunDeleter.
+func (w stateWriter) DeleteRun(keys [][]byte) {
+	prefixed := make([][]byte, len(keys))
+	for index, key := range keys {
+		prefixed[index] = w.addPrefix(key)
+	}
+	kv.DeleteRun(w.transaction, prefixed)
+}
+
 // assertNoError stops the replica on an error that only a programming error can cause.
 func assertNoError(err error) {
 	if err != nil {

@@ -2,6 +2,7 @@ package pebblestore
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -61,6 +62,14 @@ func (t *transaction) Set(key, value []byte) {
 func (t *transaction) Delete(key []byte) {
 	t.store.cache.recordWrite(key, nil)
 	t.getWriter().Delete(key)
+}
+
+// DeleteRun implements kv.RunDeleter. Unlike DeleteRange, it does not search the whole cache.
+func (t *transaction) DeleteRun(keys [][]byte) {
+	for _, key := range keys {
+		t.store.cache.recordWrite(key, nil)
+	}
+	t.getWriter().DeleteRange(keys[0], append(slices.Clip(keys[len(keys)-1]), 0))
 }
 
 func (t *transaction) DeleteRange(start, end []byte) {
