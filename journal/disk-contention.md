@@ -28,6 +28,16 @@ shard writes at their target of 250 ms. That queue is in the device, where each 
 The tighter variant also accepted up to a fifth less while the disk was still fast (700 to 880 a second against 790 to 945), so it was not kept. At 80,000, which is 2.7 times the ceiling,
 the busiest quiet sites offer more than their share. **The start of an overload misses 1 s:** nothing is refused for 2 s, and the first phase had a p99 of 1.1 to 1.6 s.
 
+Three runs in turn against 0.7.0 (`bbd05ddf`), on seed 60713 at 62,000 a minute. Neither refused a quiet site. The disk slowed at another time in each run, so the rates do not compare well.
+
+| | 4 to 22 s: accepted a minute | p99, ms | 22 to 32 s: accepted a minute | p99, ms |
+|---|---|---|---|---|
+| 0.7.0 | 42,400; 45,100; 47,600 | 1,695; 1,989; 1,414 | 32,800; 49,900; 34,300 | 1,838; 702; 1,566 |
+| `9949b238` | 49,800; 29,900; 42,100 | 1,378; 959; 1,491 | 30,600; 26,200; 46,400 | 994; 1,027; 930 |
+
+The disk was fast again for the last phase of 0.7.0's second run, and for most of the new build's third. The new build's second run waited longest for the host's processors.
+On the slowed disk it wrote up to a tenth less than 0.7.0, which may be a cost of the shorter queue.
+
 The second change alone, in the simulation: 2.6 times the capacity refused 55 to 61 quiet batches where it was 165 to 168, and twice the capacity with 1,000 sites 151 for about 310.
 There, a timeout of 75 ms in the site's queue for 150, and keeping it between the refusals of a site just above its share, changed the p99 by under 5%. Neither was kept.
 
