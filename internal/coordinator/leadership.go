@@ -58,6 +58,7 @@ func (s *Server) startLeadership(ctx context.Context, term uint64) {
 	slog.Info("leading", "name", s.client.Identity.Name, "term", term, "pending_count", pendingCount)
 	s.background.Go(func() { s.upgradeLedger(current.ctx) })
 	s.background.Go(func() { s.finishRemovals(current.ctx) })
+	s.background.Go(func() { s.cancelStalledCalibrations(current) })
 	sealer := tiles.Sealer{
 		Policy: s.SealPolicy, Store: s.tiles, ViewLedger: s.replica.View,
 		Propose: s.proposeSeal, ProposeReplacement: s.proposeTileReplacement,

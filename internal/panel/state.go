@@ -96,6 +96,17 @@ func (s *State) CountSpareValidators() int {
 	return s.GetRules().ValidatorCount - len(s.Scores) - s.countMissingScoresOfRoster()
 }
 
+// IsCalibrationWithoutSpares reports whether this is a calibration batch that the colluders can stall by silence.
+func (s *State) IsCalibrationWithoutSpares() bool {
+	return s.Manifest.IsCalibration && s.CountSpareValidators() < max(1, s.Policy.ColluderCount)
+}
+
+// OmitsValidator reports whether site is neither the publisher nor in the policy's validator set.
+func (s *State) OmitsValidator(site string) bool {
+	_, isListed := slices.BinarySearch(s.Policy.Validators, site)
+	return !isListed && site != s.Manifest.Site
+}
+
 func (s *State) countMissingScoresOfRoster() int {
 	rules := s.GetRules()
 	tally := s.ComputeTally()

@@ -96,29 +96,37 @@ func (d *Directory) FindRevision(name string, revision SchemaRevision) (*Table, 
 }
 
 // CalibrateRevisions is CalibrateThresholds for every revision. It does not modify the slices that t had.
-func (t *Table) CalibrateRevisions(listCalibrations func(SchemaRevision) []Calibration, colluderCount int) {
+// From ClusterVersion6, an open revision stays open while it has the sites that the first revision needs, so the caller
+// must repeat the call after every change of colluderCount or of a revision's sites.
+func (t *Table) CalibrateRevisions(
+	listCalibrations func(SchemaRevision) []Calibration, colluderCount int, version ClusterVersion,
+) {
 	t.CalibrateRevisionsFromSets(func(revision SchemaRevision) *CalibrationSet {
 		return NewCalibrationSet(listCalibrations(revision))
-	}, colluderCount)
+	}, colluderCount, version)
 }
 
 // CalibrateRevisionsFromSets is CalibrateRevisions for a caller that maintains the sets.
-func (t *Table) CalibrateRevisionsFromSets(getSet func(SchemaRevision) *CalibrationSet, colluderCount int) {
+func (t *Table) CalibrateRevisionsFromSets(
+	getSet func(SchemaRevision) *CalibrationSet, colluderCount int, version ClusterVersion,
+) {
 	first := getSet(FirstRevision)
 	t.calibrateFromSet(first, colluderCount)
 	t.LaterRevisions = slices.Clone(t.LaterRevisions)
 	for index, later := range t.LaterRevisions {
 		set, calibrated := getSet(NewSchemaRevision(index+2)), *t
 		calibrated.calibrateFromSet(set, colluderCount)
+		isOpen := set.siteCount >= GetOpeningSiteCount(first.siteCount, colluderCount) ||
+			(version >= ClusterVersion6 && later.IsCalibrated && calibrated.IsCalibrated)
 		t.LaterRevisions[index] = TableRevision{
-			Schema: later.Schema, IsCalibrated: set.siteCount >= GetOpeningSiteCount(first.siteCount, colluderCount),
+			Schema: later.Schema, IsCalibrated: isOpen,
 			ReferenceThresholds: calibrated.ReferenceThresholds, InspectionThresholds: calibrated.InspectionThresholds,
 			Exemptions: calibrated.Exemptions,
 		}
 	}
 }
 
-// GetOpeningSiteCount returns the number of calibrated sites with which a later revision takes releases, given that
+// GetOpeningSiteCount returns the number of calibrated sites with which a later revision opens, given that
 // of the first. Colluders who move to it first are then no larger a part of it than they may be of a view. Nor can
 // they stall its panels by silence, except in an alliance so small that this would take nearly every site.
 func GetOpeningSiteCount(firstSiteCount, colluderCount int) int {

@@ -54,6 +54,9 @@ func (v *verifier) checkEvent(event *protocol.Event) error {
 	case event.Tolerance != nil:
 		v.ColluderCount = event.Tolerance.ColluderCount
 		v.invalidatePolicies()
+		for _, table := range v.Tables {
+			v.updateOpenRevisions(table)
+		}
 	}
 	return nil
 }

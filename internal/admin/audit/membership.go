@@ -38,6 +38,7 @@ func (v *verifier) setMemberSet(change *protocol.MemberSetChange) error {
 	}
 	table.MemberSet = change.MemberSet
 	table.invalidatePolicies()
+	v.updateOpenRevisions(table)
 	return nil
 }
 

@@ -87,11 +87,13 @@ func (t *tableState) invalidatePolicies() {
 	}
 }
 
-func (t *tableState) addCalibration(release *Release) {
-	calibrations := t.Revisions[release.Manifest.Revision].Calibrations
+func (v *verifier) addCalibration(release *Release) {
+	table := v.Tables[release.Manifest.Table]
+	calibrations := table.Revisions[release.Manifest.Revision].Calibrations
 	if site := release.Manifest.Site; release.Sequence > calibrations[site].Sequence {
 		calibrations[site] = calibration{release.Sequence, release.ComputeCalibration()}
-		t.invalidatePolicies()
+		table.invalidatePolicies()
+		v.updateOpenRevisions(table)
 	}
 }
 
@@ -119,8 +121,7 @@ func (v *verifier) checkPolicy(table *tableState, revision *revisionState, polic
 	if policy.ToleratesFaultyValidator != (v.ClusterVersion >= protocol.ClusterVersion5) {
 		return fmt.Errorf("the policy's calibration rule is not that of cluster version %d", v.ClusterVersion)
 	}
-	activeSites := v.listActiveSites()
-	minCount := panel.GetDefaultColluderCount(len(activeSites))
+	minCount := panel.GetDefaultColluderCount(len(v.listActiveSites()))
 	if v.ColluderCount < minCount || v.ColluderCount > len(v.Sites) {
 		return fmt.Errorf("the alliance tolerates %d colluders; expected %d to %d",
 			v.ColluderCount, minCount, len(v.Sites))
@@ -130,20 +131,11 @@ func (v *verifier) checkPolicy(table *tableState, revision *revisionState, polic
 		return fmt.Errorf("the policy tolerates %d colluders; expected %d",
 			policy.ColluderCount, membership.ColluderCount)
 	}
-	validators := slices.DeleteFunc(activeSites, func(site string) bool {
-		return !revision.Validators[site] || !membership.HasMember(site)
-	})
+	validators := v.listValidators(table, policy.Revision)
 	if !slices.Equal(policy.Validators, validators) {
 		return fmt.Errorf("the policy has the validator set %q; expected %q", policy.Validators, validators)
 	}
-	table.CalibrateRevisions(func(each protocol.SchemaRevision) (calibrations []protocol.Calibration) {
-		for site, calibrated := range table.Revisions[each].Calibrations {
-			if membership.HasMember(site) {
-				calibrations = append(calibrations, calibrated.Calibration)
-			}
-		}
-		return calibrations
-	}, membership.ColluderCount)
+	v.calibrateTable(table)
 	expected, _ := table.SelectRevision(policy.Revision) // addPolicy has found it.
 	if !slices.Equal(policy.Exemptions, expected.Exemptions) {
 		return fmt.Errorf(
@@ -160,6 +152,24 @@ func (v *verifier) checkPolicy(table *tableState, revision *revisionState, polic
 	}
 	revision.isPolicyChecked = true
 	return nil
+}
+
+func (v *verifier) calibrateTable(table *tableState) {
+	membership := table.MemberSet.ResolveMembership(v.ColluderCount)
+	table.CalibrateRevisions(func(each protocol.SchemaRevision) (calibrations []protocol.Calibration) {
+		for site, calibrated := range table.Revisions[each].Calibrations {
+			if membership.HasMember(site) {
+				calibrations = append(calibrations, calibrated.Calibration)
+			}
+		}
+		return calibrations
+	}, membership.ColluderCount, v.ClusterVersion)
+}
+
+func (v *verifier) listValidators(table *tableState, revision protocol.SchemaRevision) []string {
+	return slices.DeleteFunc(v.listActiveSites(), func(site string) bool {
+		return !table.Revisions[revision].Validators[site] || !table.MemberSet.HasMember(site)
+	})
 }
 
 func (v *verifier) listActiveSites() []string {

@@ -135,7 +135,7 @@ func (v *verifier) checkScores(event *protocol.Event) error {
 }
 
 // checkSanction checks a verdict without scores, which only a recall or the abandonment of the release's file can cause,
-// or a suspension or removal of the publisher or of too many validators.
+// or a suspension or removal of the publisher or of too many validators, or a new validator for a stalled calibration.
 func (v *verifier) checkSanction(event *protocol.Event) error {
 	release := v.pending[event.Verdict.Sequence]
 	if release == nil {
@@ -147,7 +147,12 @@ func (v *verifier) checkSanction(event *protocol.Event) error {
 	// The report lists the action, so no such rejection goes unnoticed.
 	isAbandoned := v.ClusterVersion >= protocol.ClusterVersion6 && event.Action != "" &&
 		event.AbandonedFile != nil && *event.AbandonedFile == release.FileDigest
-	if !isAbandoned && isActive(release.Manifest.Site) && !release.IsSelectedBy(&v.LastRecall) &&
+	isReplaceable := v.ClusterVersion >= protocol.ClusterVersion6 && release.IsCalibrationWithoutSpares() &&
+		slices.ContainsFunc(
+			v.listValidators(v.Tables[release.Manifest.Table], release.Manifest.Revision),
+			release.OmitsValidator,
+		)
+	if !isAbandoned && !isReplaceable && isActive(release.Manifest.Site) && !release.IsSelectedBy(&v.LastRecall) &&
 		release.CanReachVerdict(isActive) {
 		return fmt.Errorf("release %d gets a verdict without scores, a suspension, a removal or a recall",
 			release.Sequence)
@@ -175,7 +180,7 @@ func (v *verifier) checkVerdict(event *protocol.Event, release *Release, expecte
 	case protocol.StatePending:
 		return nil
 	case protocol.StateCalibrated:
-		v.Tables[manifest.Table].addCalibration(release)
+		v.addCalibration(release)
 	case protocol.StateAccepted:
 		if !v.Tables[manifest.Table].MemberSet.HasMember(manifest.Site) {
 			return fmt.Errorf("release %d is accepted after its publisher was removed from the table", release.Sequence)

@@ -22,6 +22,14 @@ func (v *verifier) findRevision(name string, revision protocol.SchemaRevision) (
 	return table, table.Revisions[revision], nil
 }
 
+// updateOpenRevisions follows each event that can open or close a later revision, because whether one is open depends
+// on its earlier states. Thresholds do not, so checkPolicy computes them on demand.
+func (v *verifier) updateOpenRevisions(table *tableState) {
+	if len(table.LaterRevisions) > 0 {
+		v.calibrateTable(table)
+	}
+}
+
 // alterTable checks that a revision is the next one, and only adds to the preceding one.
 func (v *verifier) alterTable(alteration *protocol.Alteration) error {
 	table, err := v.findTable(alteration.Table)

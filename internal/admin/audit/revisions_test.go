@@ -84,7 +84,8 @@ func (l *revisedLedger) registerModel(revision protocol.SchemaRevision, previous
 	return err
 }
 
-func runRevisionWorkload(t *testing.T) *revisedLedger {
+// newRevisedLedger returns a table whose sites have all calibrated and published its first revision.
+func newRevisedLedger() *revisedLedger {
 	l := &revisedLedger{Ledger: ledgertest.NewLedger(12, true)}
 	ledgertest.MustExecute(l.Ledger, ledgertest.Operator, ledger.AddTable{
 		Name:            revisedTable,
@@ -97,6 +98,11 @@ func runRevisionWorkload(t *testing.T) *revisedLedger {
 			l.publishBatch(l.newManifest(index, protocol.FirstRevision, isCalibration), 0)
 		}
 	}
+	return l
+}
+
+func runRevisionWorkload(t *testing.T) *revisedLedger {
+	l := newRevisedLedger()
 	alteration := ledger.AlterTable{Table: revisedTable, Revision: 2, Schema: formatRevisedSchema("a, b")}
 	ledgertest.MustExecute(l.Ledger, ledgertest.Operator, alteration)
 	ledgertest.MustExecute(l.Ledger, ledgertest.Operator, alteration)
@@ -161,6 +167,69 @@ func TestAuditVerifiesRevisions(t *testing.T) {
 		}
 		require.ErrorContains(t, key.verifyExport(key.signExport(t, l, events)), expected)
 	}
+}
+
+// Each change opens revision 2, and the next undoes it, with no release in between.
+func TestAuditFollowsARevisionThatStaysOpen(t *testing.T) {
+	setColluderCount := func(l *revisedLedger, count int) {
+		ledgertest.MustExecute(l.Ledger, ledgertest.Operator, ledger.SetColluderCount{ColluderCount: count})
+	}
+	for name, openRevision := range map[string]func(l *revisedLedger){
+		"calibration": func(l *revisedLedger) {
+			setColluderCount(l, 2)
+			l.publishBatch(l.newManifest(9, 2, true), 0)
+		},
+		"colluder count": func(l *revisedLedger) {
+			l.publishBatch(l.newManifest(9, 2, true), 0)
+			setColluderCount(l, 2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			key, l := newPoolKey(t), newRevisedLedger()
+			setColluderCount(l, 3)
+			ledgertest.MustExecute(l.Ledger, ledgertest.Operator,
+				ledger.AlterTable{Table: revisedTable, Revision: 2, Schema: formatRevisedSchema("a, b")})
+			l.trainSites(10, 2)
+			for index := range 9 {
+				l.publishBatch(l.newManifest(index, 2, true), 0)
+			}
+			openRevision(l)
+			setColluderCount(l, 3)
+			_, verdict := l.publishBatch(l.newManifest(0, 2, false), 0)
+			require.Equal(t, protocol.StateAccepted, verdict)
+			require.NoError(t, key.verifyExport(key.signExport(t, l, listEvents(l))))
+		})
+	}
+}
+
+func TestOnlyACalibrationWithoutSparesIsCancelledForANewValidator(t *testing.T) {
+	key, l := newPoolKey(t), newRevisedLedger()
+	ledgertest.MustExecute(l.Ledger, ledgertest.Operator,
+		ledger.AlterTable{Table: revisedTable, Revision: 2, Schema: formatRevisedSchema("a, b")})
+	registerCalibration := func(siteIndex int) uint64 {
+		command := l.NewRegisterCommand(l.newManifest(siteIndex, 2, true))
+		return ledgertest.MustExecute(l.Ledger, ledgertest.StorageNode, command).Sequence
+	}
+	cancelCalibration := func(sequence uint64, validatorIndex int) protocol.ReleaseState {
+		ledgertest.MustExecute(l.Ledger, ledgertest.Coordinator,
+			ledger.CancelCalibration{Sequence: sequence, NewValidator: ledgertest.GetSiteName(validatorIndex)})
+		return ledger.GetRelease(l, sequence).State
+	}
+	l.trainSites(7, 2)
+	withoutSpares := registerCalibration(0)
+	require.Nil(t, ledger.PlanCalibrationCancellation(l, withoutSpares))
+	for _, validatorIndex := range []int{0, 6, 7} {
+		require.Equal(t, protocol.StatePending, cancelCalibration(withoutSpares, validatorIndex))
+	}
+	l.trainSites(9, 2)
+	withSpares := registerCalibration(1)
+	l.trainSites(10, 2)
+	require.Equal(t, protocol.StatePending, cancelCalibration(withSpares, 9))
+	require.Equal(t, protocol.StateRejected, cancelCalibration(withoutSpares, 9))
+	events := listEvents(l)
+	require.NoError(t, key.verifyExport(key.signExport(t, l, events)))
+	events[len(events)-1].Verdict.Sequence = withSpares
+	require.ErrorContains(t, key.verifyExport(key.signExport(t, l, events)), "gets a verdict without scores")
 }
 
 func TestAlterationNeedsClusterVersion5(t *testing.T) {

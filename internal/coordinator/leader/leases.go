@@ -30,6 +30,8 @@ type pendingRelease struct {
 	// holder names the storage node that runs the panel, until leaseEnd.
 	holder   string
 	leaseEnd time.Time
+	// hasStalled is set once a node has reported that its validators cannot decide the panel.
+	isCalibration, hasStalled bool
 }
 
 // claimHistory is the last claim of a storage node, and the time since the one before.
@@ -65,13 +67,25 @@ func (s *State) RenewLeases(node string, claim *protocol.PanelClaim) (closedSequ
 	for _, sequence := range claim.StalledSequences {
 		if release := s.pending[sequence]; release == nil {
 			closedSequences = append(closedSequences, sequence)
-		} else if release.holder == node {
+		} else if release.hasStalled = true; release.holder == node {
 			release.holder = ""
 			release.leaseEnd = now
 			s.onOrphan()
 		}
 	}
 	return closedSequences
+}
+
+// ListStalledCalibrations returns the pending calibration batches from before maxTime whose panels have stalled.
+func (s *State) ListStalledCalibrations(maxTime time.Time) (sequences []uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for sequence, release := range s.pending {
+		if release.isCalibration && release.hasStalled && release.timeMs < maxTime.UnixMilli() {
+			sequences = append(sequences, sequence)
+		}
+	}
+	return sequences
 }
 
 // EndLeases frees the panels of a node whose connection has ended, also those of its blocks in progress. If the

@@ -61,7 +61,7 @@ func (s *State) addPending(state *panel.State, leaseEnd time.Time) {
 		site := state.Manifest.Site
 		s.pending[state.Sequence] = &pendingRelease{
 			site: site, timeMs: state.TimeMs, contentDigest: state.Manifest.ContentDigest,
-			holder: state.Source, leaseEnd: leaseEnd,
+			holder: state.Source, leaseEnd: leaseEnd, isCalibration: state.Manifest.IsCalibration,
 		}
 		s.endReservation(releaseKey{site, state.Manifest.ReleaseID})
 		s.backlog.AddRelease(site)

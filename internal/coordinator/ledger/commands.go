@@ -56,6 +56,7 @@ var commandTable = []commandType{
 	declareCommand[SetZones]("set-zones", protocol.ClusterVersion5, protocol.RoleOperator),
 
 	declareCommand[AbandonLostFiles]("abandon-lost-files", protocol.ClusterVersion6, protocol.RoleOperator),
+	declareCommand[CancelCalibration]("cancel-calibration", protocol.ClusterVersion6, protocol.RoleCoordinator),
 }
 
 var commandTypes, commandNames = indexCommands(commandTable)

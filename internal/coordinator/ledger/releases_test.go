@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/format/check"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/poollog"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 var (
@@ -498,6 +497,10 @@ func TestOneSilentSiteOfTenKeepsNoRevisionClosed(t *testing.T) {
 		}
 		scores := ledger.RecordScores{Sequence: state.Sequence, InvitedCount: state.InvitedCount, Scores: state.Scores}
 		ledgertest.MustExecute(l, ledgertest.Coordinator, scores)
+		// The leader does this for a panel that has stalled.
+		if cancellation := ledger.PlanCalibrationCancellation(l, state.Sequence); cancellation != nil {
+			ledgertest.MustExecute(l, ledgertest.Coordinator, *cancellation)
+		}
 	}
 	// The silent site trains first. One more trains in each hour, and all then keep running.
 	for hour := range 2 * siteCount {
@@ -512,7 +515,5 @@ func TestOneSilentSiteOfTenKeepsNoRevisionClosed(t *testing.T) {
 	require.Len(t, sequences, siteCount-1)
 	revised, err := ledger.GetDirectory(l).FindRevision(table, revision)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.True(t, revised.IsCalibrated, "the revision is closed")
-	})
+	require.True(t, revised.IsCalibrated, "the revision is closed")
 }

@@ -64,7 +64,7 @@ func (c AlterTable) apply(tx *transaction) (protocol.Alteration, error) {
 func calibrateTable(store kv.Reader, table *protocol.Table) {
 	table.CalibrateRevisionsFromSets(func(revision protocol.SchemaRevision) *protocol.CalibrationSet {
 		return getCalibrationSet(store, table.Name, revision)
-	}, getMembership(store, table.Name).ColluderCount)
+	}, getMembership(store, table.Name).ColluderCount, GetClusterVersion(store))
 }
 
 // checkRevision refuses a model with columns, values or outcomes that too few of its publishers hold.
@@ -91,13 +91,20 @@ func listRevisionStatuses(store kv.Reader, table *protocol.Table) (statuses []pr
 	firstSiteCount := len(listCalibrations(store, table.Name, protocol.FirstRevision))
 	openingSiteCount := protocol.GetOpeningSiteCount(firstSiteCount, getMembership(store, table.Name).ColluderCount)
 	for index, revision := range table.ListRevisions()[1:] {
-		statuses = append(statuses, protocol.RevisionStatus{
+		status := protocol.RevisionStatus{
 			Revision: revision, IsCalibrated: table.LaterRevisions[index].IsCalibrated,
 			Validators:          listValidators(store, table.Name, revision),
 			CalibratedSiteCount: len(listCalibrations(store, table.Name, revision)),
 			// A calibration batch needs a panel too.
 			OpeningSiteCount: max(openingSiteCount, panel.MinScoreCount+1),
-		})
+		}
+		if status.IsCalibrated {
+			status.OpeningSiteCount = min(
+				status.OpeningSiteCount,
+				max(status.CalibratedSiteCount, panel.MinScoreCount+1),
+			)
+		}
+		statuses = append(statuses, status)
 	}
 	return statuses
 }
