@@ -74,3 +74,18 @@ The estimate above was replaced. All figures here are from the tuning worlds: 16
 
 What remains: a flat tail of 0.5% (120 rows) keeps half, and so does the top percent of a skewed column on a linear scale that 10% of the rows have (24 rows).
 Both are under three standard errors of their count.
+
+## A higher mean needs more evidence
+
+That estimate [still inflated some generators' means](bugs/research/noise-inflates-one-generators-mean.md). A density now has the prior 1 / (mean magnitude + offset),
+where the offset lies a third up the range on a log scale. It enters the choice of the first peak, the test for a further interval, and the solver.
+These attempts used tuning seeds, with 60 to 400 fits for each size:
+
+| Attempt | Result |
+|---|---|
+| The prior squared | Few outliers less, but at 8,000 patients troponin kept 0.87 of its mean, and a real cluster 0.73. |
+| Half of the prior in the solver | The same low median at 3,000 patients, and outliers of 79 times at 8,000. |
+| The offset in the middle of the range | A median of 0.62 for 0.47 at 3,000 patients, but 16 of 400 fits above twice the mean at 24,000, against 6. |
+| A further prior on the geometric mean | It helped only columns that happen to lie at the offset. |
+| A further prior on the ratio of the mean to the geometric mean | As many outliers, and more lost clusters. |
+| The prior also in the test for a single initial count | No effect. |

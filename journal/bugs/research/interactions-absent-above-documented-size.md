@@ -25,3 +25,4 @@ noise in those pairs for triggers. With ten sites of 30,000 rows resampled from 
 So wider tables are unchanged, and there the manual was corrected. [Pairs cost them accuracy](../../site-label-model.md) below the threshold.
 
 **Test.** `TestViewOfFewColumnsKeepsAnInteractionWith2300Events`: 0.01 before, and 0.62 after. It asked for 0.6 under the failed attempt, and now asks for half.
+Its code kept 0.6 until a change of the histograms drew other noise. Over 12 seeds the share was 0.59 both before and after that change, and under 0.6 for most seeds.

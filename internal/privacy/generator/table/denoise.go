@@ -53,7 +53,7 @@ func (h *histogram) fitLevelCounts(total noisyCount) []float64 {
 	size := len(h.groups.Values) - 1
 	levels, missing := h.listMeasurements()
 	observed := intervalCount{0, size, noisyCount{total.value - missing.value, math.Hypot(total.sigma, missing.sigma)}}
-	return fitDensity(append(levels, observed), h.occupiedTails, h.listWidths()[:size])
+	return fitDensity(append(levels, observed), h.occupiedTails, h.listWidths()[:size], h.prior)
 }
 
 // estimateNumberCounts returns the count of each group of a number. They sum to total.

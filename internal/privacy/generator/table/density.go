@@ -46,12 +46,13 @@ type densityFit struct {
 	measurements []intervalCount
 	// widths holds the number of levels in each group.
 	widths []float64
+	prior  meanPrior
 	counts []float64
 }
 
 // fitDensity returns a positive count for each group. It starts with rows in all groups of occupiedTails.
-func fitDensity(measurements, occupiedTails []intervalCount, widths []float64) []float64 {
-	f := &densityFit{measurements, widths, make([]float64, len(widths))}
+func fitDensity(measurements, occupiedTails []intervalCount, widths []float64, prior meanPrior) []float64 {
+	f := &densityFit{measurements, widths, prior, make([]float64, len(widths))}
 	f.initializeCounts()
 	for _, tail := range occupiedTails {
 		f.addRows(tail)
@@ -70,8 +71,8 @@ func fitDensity(measurements, occupiedTails []intervalCount, widths []float64) [
 // addExcesses fills the intervals that have significantly more rows than the counts, and reports whether there was one.
 func (f *densityFit) addExcesses() bool {
 	for addedCount := range maxExcessCount {
-		excess := f.findExcess()
-		if excess.value < minExcessScore*excess.sigma {
+		excess, gain := f.findExcess()
+		if gain < minExcessScore*minExcessScore/2 {
 			return addedCount > 0
 		}
 		f.addRows(excess)
@@ -86,7 +87,7 @@ func (f *densityFit) addRows(count intervalCount) {
 // initializeCounts puts a bell curve on the most significant interval, and keeps each count that is clearly positive.
 func (f *densityFit) initializeCounts() {
 	const minScore, maxExponent = 4, 30
-	peak := f.findExcess()
+	peak, _ := f.findExcess()
 	width := float64(peak.end - peak.start)
 	for group := range f.counts {
 		distance := (float64(group-peak.start) + 0.5 - width/2) / (width / 2)
@@ -101,13 +102,15 @@ func (f *densityFit) initializeCounts() {
 	}
 }
 
-// findExcess returns the interval in which evenly added rows explain the residuals best, and their least-squares count.
-func (f *densityFit) findExcess() intervalCount {
+// findExcess returns the interval in which evenly added rows raise the log posterior most, with their least-squares
+// count, and that gain.
+func (f *densityFit) findExcess() (best intervalCount, bestGain float64) {
 	residuals := make([]float64, len(f.measurements))
 	for index, m := range f.measurements {
 		residuals[index] = m.value - floats.Sum(f.counts[m.start:m.end])
 	}
-	best, bestScore := intervalCount{}, math.Inf(-1)
+	computePenalty := f.prior.newPenaltyFunction(f.counts)
+	bestGain = math.Inf(-1)
 	for start := range f.counts {
 		for end := start + 1; end <= len(f.counts); end++ {
 			sum, precision := 0.0, 0.0
@@ -116,16 +119,13 @@ func (f *densityFit) findExcess() intervalCount {
 				sum += overlap * residuals[index] / (m.sigma * m.sigma)
 				precision += overlap * overlap / (m.sigma * m.sigma)
 			}
-			if score := sum / math.Sqrt(precision); score > bestScore {
-				best, bestScore = intervalCount{
-					start,
-					end,
-					noisyCount{sum / precision, 1 / math.Sqrt(precision)},
-				}, score
+			excess := intervalCount{start, end, noisyCount{sum / precision, 1 / math.Sqrt(precision)}}
+			if gain := sum*math.Abs(sum)/precision/2 - computePenalty(excess); gain > bestGain {
+				best, bestGain = excess, gain
 			}
 		}
 	}
-	return best
+	return best, bestGain
 }
 
 // smoothCounts moves the counts to the nearest mode of their posterior, by damped Gauss-Newton steps in their logarithms.
@@ -139,6 +139,7 @@ func (f *densityFit) smoothCounts() {
 	spread := math.Pow(floats.Sum(f.counts)/floats.Norm(f.counts, 2), 2) / (2 * math.SqrtPi)
 	for range solverIterationCount {
 		problem := f.linearizeLikelihood()
+		f.prior.addGradient(problem.gradient, f.counts)
 		for group, slope := range problem.gradient {
 			problem.addSquare(group, []float64{1}, 0, max(slope, 0))
 		}

@@ -37,6 +37,7 @@ type histogram struct {
 	intervals []intervalCount
 	// occupiedTails holds the far parts of its tails that have significantly more rows than none.
 	occupiedTails []intervalCount
+	prior         meanPrior
 }
 
 // listGroupStarts groups a wide numeric column into equal intervals on its scale. The missing
@@ -93,6 +94,7 @@ func measureHistograms(data *dataset.Dataset, weights *dp.Weights, accountant *d
 		share := groupShares[index] / shareSum
 		if column.IsNumeric() {
 			share *= 1 - repeatedShare
+			h.prior = newMeanPrior(column.Levels(), h.starts)
 		}
 		h.groups = releaseGroups(data, index, h.starts, weights, accountant, share)
 		if codeShares[index] > 0 {

@@ -281,6 +281,7 @@ func TestEstimateEmptiesAFalseTailAndKeepsAThinOne(t *testing.T) {
 	for start := range maxGroupCount + 2 {
 		h.starts = append(h.starts, start)
 	}
+	h.prior = newMeanPrior(floats.Span(make([]float64, maxGroupCount), 0, maxGroupCount-1), h.starts)
 	// The upper half of the range has trueShare of the rows, spread evenly.
 	estimateTailShare := func(trueShare float64) (mean float64) {
 		for range trialCount {
