@@ -16,3 +16,19 @@ assumption.
 Afterwards, each passed 56 of 56 paused runs, which is too few to prove the absence of so rare a failure.
 
 Two tests of upload hedges raced a TLS handshake against real timers. They never failed here, and now run on a simulated clock.
+
+## Runs
+
+All ran on five cores.
+
+| Tests | Runs | Failed |
+|---|---|---|
+| All of `internal/storage` | 3 under load, 6 paused, 1 with `-race` | 1, described above |
+| 23 new tests of `internal/storage` | 12 | 0 |
+| 71 other packages of the servers, the client and the programs | 2 under load and 2 paused, each | Only two planted bugs, whose source lines had changed |
+| New tests of `coordinator`, `restore`, `agent` and `rpc` | 12 each | 0 |
+| `mux`; the uploads of `transfer` | 120; 160 | 0 |
+| The newest tests of 30 packages | 8 paused, each | 0 |
+| `test/e2e`; four Python modules | 1 each | 0 |
+
+Each running cluster of a storage test takes about 350 MB of disk, so 80 at once filled it.
