@@ -16,7 +16,7 @@ index, the ledger and the archives together add about 1%. Only the code can save
 | Fall back only after the hedge of 250 ms | Not built. A node that is 100 ms slower would delay every write, and a paused one some writes in every 2 s. |
 | **Fall back while one node's shard latency is an outlier** | Kept. The estimate includes a node's silence, so a pause narrows the code after about 50 ms. |
 
-Both codes are final. An outage of one node thus leaves files of the normal size, with one shard to repair, and rewrites
+Both codes count as fully redundant. An outage of one node thus leaves files of the normal size, with one shard to repair, and rewrites
 nothing. With two of five down, k is 1 as before, and those files are re-encoded with [spare capacity](credits.md#failures).
 The replacement of a node moves one shard of a wide file. Tiles and models never get the wide code.
 
@@ -38,6 +38,11 @@ run on a machine that other work overloaded, so differences under a factor of tw
 | One node 100 ms slower | 186; 364 | 201; 435, then 163; 369, then 124; 246 |
 | One node paused | 192; 422 | 214; 504, then 287; 679, then 146; 454 |
 | Two nodes killed | 594; 1,167 | Refusals in the first two, which [credits](credits.md#failures) caused, then 236; 609 |
+
+## Narrowing
+
+Since 0.8.0, a wide file is [rewritten in the normal code](bugs/storage/wide-batch-never-regains-spare-shard.md) once the load has
+passed. The wide code thus saves bandwidth at a peak, and saves space only on disks that are over three quarters full.
 
 ## Syncs
 

@@ -170,8 +170,7 @@ func TestWideCodeSurvivesAMinorityAndNarrowsWithoutANode(t *testing.T) {
 	require.LessOrEqual(t, c.findLayout(normalRelease).DataShardCount, 2, "the write rate is low")
 	// A write that was slow enough to be hedged has one data shard until it is re-encoded.
 	c.WaitUntil(func(t *assert.CollectT) { require.Equal(t, 2, c.findLayout(normalRelease).DataShardCount) })
-	uploadNode.Options.WideCodeRate = 1
-	uploadNode.Restart()
+	c.setWideCodeRate(1, c.Storage...)
 	var wideRelease protocol.Release
 	// A node that is briefly slow narrows the code.
 	for attemptCount := 0; attemptCount == 0 || c.findLayout(wideRelease).DataShardCount != 3; attemptCount++ {
@@ -192,6 +191,7 @@ func TestWideCodeSurvivesAMinorityAndNarrowsWithoutANode(t *testing.T) {
 	c.waitForFullRedundancy(c.Storage...)
 	attempt := c.findLayout(wideRelease).Attempt
 	added := c.startNewNode()
+	c.setWideCodeRate(1, added)
 	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}, Remove: []string{uploadNode.Name}})
 	c.waitForFullRedundancy(c.Storage[1:]...)
 	require.Equal(t, attempt, c.findLayout(wideRelease).Attempt, "the replacement of a node moves one shard")

@@ -16,6 +16,12 @@ import (
 const (
 	// DefaultWideCodeRate is the default of Config.WideCodeRate. On five nodes it is 9,000 lab batches a minute.
 	DefaultWideCodeRate = 32 << 20
+	// Narrowing writes at most narrowingRateFraction of that rate to a disk. It waits while the disk takes
+	// maxNarrowingLoad of it, its own shards included, so it gives no new batch the wide code.
+	narrowingRateFraction = 0.5
+	maxNarrowingLoad      = 0.75
+	// Narrowing leaves minScratchSpace and this fraction of the shards' size free, which is before space is low.
+	narrowingSpaceDivisor = lowSpaceDivisor - 1
 	// writeMeterSeconds is long enough that no single file makes a high rate.
 	writeMeterSeconds = 10
 	// The slowest node may take maxSlowdownFactor times as long as the second slowest, plus maxExtraShardDelay.
@@ -124,4 +130,23 @@ func (s *Store) widenPlan(plan WritePlan) WritePlan {
 		plan.DataShardCount = wideCount
 	}
 	return plan
+}
+
+// AllowsNarrowing reports whether wide files may be rewritten with plan, which makes their shards larger. That needs
+// every node, a low write rate, space on every disk, and no migration.
+func (s *Store) AllowsNarrowing(plan WritePlan) bool {
+	// Each disk gets a shard of every file, so this one stands for all.
+	minFreeBytes := minScratchSpace + s.disk.GetStoredBytes()/narrowingSpaceDivisor
+	spaciousNodes := s.listDisks(func(space protocol.DiskSpace) bool {
+		return !space.IsLow && space.FreeBytes >= minFreeBytes
+	})
+	return plan.WritableCount == len(plan.Nodes) && len(spaciousNodes) == len(plan.Nodes) &&
+		len(s.members.GetSnapshot().NextStorageNodes) == 0 &&
+		s.disk.writeMeter.getRate() < int(maxNarrowingLoad*float64(s.wideCodeRate))
+}
+
+// GetMinNarrowingDuration returns the time over which one node of plan spreads byteCount bytes for each disk.
+func (s *Store) GetMinNarrowingDuration(plan WritePlan, byteCount int64) time.Duration {
+	nodeRate := narrowingRateFraction * float64(s.wideCodeRate) / float64(len(plan.Nodes))
+	return time.Duration(float64(byteCount) / nodeRate * float64(time.Second))
 }

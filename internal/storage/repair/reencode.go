@@ -222,7 +222,8 @@ func (s *Service) HasSlowReencoding() bool {
 func (s *Service) rewriteFile(
 	ctx context.Context, plan filestore.WritePlan, previous *protocol.Layout,
 ) (*protocol.Layout, error) {
-	isImprovement := previous.Epoch != plan.Epoch || plan.DataShardCount > previous.DataShardCount
+	isImprovement := previous.Epoch != plan.Epoch || plan.DataShardCount > previous.DataShardCount ||
+		isWide(previous) && plan.WritableCount == len(plan.Nodes)
 	if !plan.AllowsWrite() || (!isImprovement && !previous.Options.IsAbandoned) {
 		return nil, errTooFewNodes
 	}

@@ -85,6 +85,7 @@ type Service struct {
 type counters struct {
 	scrubPasses, corruptShards, repairedShards, collectedShards atomic.Int64
 	reencodingPasses, lostFileChecks, collectionPasses          atomic.Int64
+	narrowingPasses                                             atomic.Int64
 	// returnedFiles counts the abandoned files that have enough shards again.
 	returnedFiles atomic.Int64
 }
@@ -127,7 +128,7 @@ func (s *Service) RegisterRoutes(router *rpc.Router) {
 
 // Run does the background work until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	periodic.RunAll(ctx, s.monitorLostFiles, s.recoverAbandonedFiles,
+	periodic.RunAll(ctx, s.monitorLostFiles, s.recoverAbandonedFiles, s.narrowWideFiles,
 		func(ctx context.Context) { s.window.run(ctx, s.measureCongestion) },
 		s.savePresenceCursor, s.repairShards, s.scrubShards, s.scanOrphans, s.reencodeFiles, s.collectGarbage)
 }
@@ -151,9 +152,10 @@ func (s *Service) FillStatus(ctx context.Context, status *protocol.StorageStatus
 	status.CollectedShardCount = s.counters.collectedShards.Load()
 }
 
-// GetPassCounts returns how often re-encoding, the check of lost files and garbage collection have run.
+// GetPassCounts returns how often re-encoding, the check of lost files, garbage collection and narrowing have run.
 func (s *Service) GetPassCounts() []int64 {
 	return []int64{
 		s.counters.reencodingPasses.Load(), s.counters.lostFileChecks.Load(), s.counters.collectionPasses.Load(),
+		s.counters.narrowingPasses.Load(),
 	}
 }
