@@ -17,7 +17,7 @@ Only the last was built; the others were weighed by argument.
 |---|---|
 | Keep the open phase, and admit only the founding operator | Its key may be the revoked one, and the phase still needs a merge for its commands. |
 | Restore offline, but keep the members' keys under a new pool ID | A revocation that only the lost disks held would be undone, and nobody can tell which. |
-| Recover the pool log from the catalogs, as before | It needs the open phase for sites and tables that the backup lacks. Since 0.4.0, a disk with a catalog also has an archive. |
+| Recover the pool log from the catalogs, as before | It needs the open phase for sites and tables that the backup lacks. Since 0.4.0, a disk with a catalog also has an archive. 0.8.0 [does it offline](catalog-recovery.md). |
 | An epoch change offline, and a new pool with no valid key if completeness is unknown | Chosen |
 
 The price is one invitation for each member after the worst disaster, and that a backup of 0.3.0 alone costs the pool ID.

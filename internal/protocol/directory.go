@@ -19,8 +19,8 @@ var (
 	// returns a Directory that holds only the unchanged Revision.
 	GetDirectory = newEndpoint[DirectoryRequest, Directory]("get-directory", MemberRoles...)
 	// CopyDirectory is answered at once by any coordinator or storage node, from its own copy. The
-	// Directory is empty unless its revision is above KnownRevision.
-	CopyDirectory = newEndpoint[DirectoryRequest, Directory]("copy-directory", RoleStorage, RoleCache)
+	// Directory is empty unless its revision is above KnownRevision. A coordinator calls it only in a restore.
+	CopyDirectory = newEndpoint[DirectoryRequest, Directory]("copy-directory", RoleStorage, RoleCache, RoleCoordinator)
 	// Invite records a one-time invitation.
 	Invite = newOrderedEndpoint[InviteRequest, Empty]("invite")
 	// ReplaceKey revokes a member's certificates, and records an invitation for its new key.

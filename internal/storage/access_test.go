@@ -115,7 +115,7 @@ func TestEveryRouteAdmitsOnlyItsRoles(t *testing.T) {
 		{http.MethodPost, protocol.GetStorageHealth.Path, storageOnly},
 		{http.MethodPost, protocol.GetCatalogChanges.Path, protocol.NodeRoles},
 		{http.MethodPost, protocol.GetStorageStatus.Path, append([]protocol.Role{protocol.RoleOperator, protocol.RoleAuditor}, protocol.NodeRoles...)},
-		{http.MethodPost, protocol.CopyDirectory.Path, []protocol.Role{protocol.RoleStorage, protocol.RoleCache}},
+		{http.MethodPost, protocol.CopyDirectory.Path, append([]protocol.Role{protocol.RoleCache}, protocol.NodeRoles...)},
 		{http.MethodPost, protocol.GetPage.Path, protocol.MemberRoles},
 		{http.MethodPost, protocol.GetCheckpoint.Path, protocol.MemberRoles},
 		{http.MethodPost, protocol.ListPendingModels.Path, protocol.MemberRoles},

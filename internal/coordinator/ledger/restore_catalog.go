@@ -95,6 +95,7 @@ func (tx *transaction) recoverCharge(entry *protocol.Entry) {
 	}
 	charge := protocol.Charge{
 		ArtifactID: entry.GeneratorID, Kind: protocol.ArtifactGenerator, Table: entry.Table, Cost: entry.GeneratorCost,
+		Revision: entry.Revision,
 	}
 	if spent := addCharge(tx, account.Spent, charge); spent.Exceeds(account.Cap) {
 		tx.setLimits(

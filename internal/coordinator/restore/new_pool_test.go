@@ -17,7 +17,6 @@ import (
 	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/pki"
 	"cirrus.example/cirrus/internal/transport/rpc"
-	"cirrus.example/cirrus/test/knownissue"
 )
 
 // openStolenCopy returns a client with the named member's present key.
@@ -135,13 +134,23 @@ func TestCatalogsFollowTheNewPool(t *testing.T) {
 	stopValidators()
 	e.StopAll()
 	e.EraseCoordinators()
+	// The restore must not see the catalogs, or it would keep their versions.
+	savedDirectory := t.TempDir()
 	for _, node := range e.Storage {
-		require.NoError(t, os.RemoveAll(filepath.Join(e.GetDataDirectory(node.Name), "archive")))
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "archive")))
+		savedPath := filepath.Join(savedDirectory, node.Name)
+		require.NoError(t, os.Rename(filepath.Join(node.DataDirectory, "catalog"), savedPath))
 		node.Restart()
 	}
 
-	report := e.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
-	require.Contains(t, report.Reason, "has versions that the log lacks")
+	e.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
+	for _, node := range e.Storage {
+		node.Stop()
+		catalogPath := filepath.Join(node.DataDirectory, "catalog")
+		require.NoError(t, os.RemoveAll(catalogPath))
+		require.NoError(t, os.Rename(filepath.Join(savedDirectory, node.Name), catalogPath))
+		node.Restart()
+	}
 	e.RejoinMembers()
 	e.StartValidators(e.Sites, nil)
 	release := e.PublishUpload(e.Storage[1], e.NewUpload(e.Sites[2]))
@@ -238,7 +247,6 @@ func TestNewPoolKeepsTheBatchesThatOnlyCatalogsHold(t *testing.T) {
 	node.Restart()
 
 	report := e.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
-	knownissue.ExpectFailure(t, func(t require.TestingT) {
-		require.GreaterOrEqual(t, report.Version, last.Version, "the restored log lacks accepted batches")
-	})
+	require.Contains(t, report.Reason, "has versions that the log lacks")
+	require.Greater(t, report.Version, last.Version, "the restored log lacks accepted batches")
 }

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,13 +29,15 @@ type plan struct {
 	command ledger.Restore
 	// invitation is set with command.NewPool.
 	invitation *pki.Invitation
-	report     Report
-	actor      protocol.Peer
-	timeMs     int64
+	// recoveredChanges extend the staged state by the catalogs, before command.
+	recoveredChanges []kv.Change
+	report           Report
+	actor            protocol.Peer
+	timeMs           int64
 }
 
 // makePlan refuses to continue the staged log unless the answers and the options justify that.
-func (r *restorer) makePlan(answers survey) (*plan, error) {
+func (r *restorer) makePlan(ctx context.Context, answers survey) (*plan, error) {
 	log, identity := r.staged, r.client.Identity
 	if slices.Contains(log.Membership.Removed, identity.Name) {
 		return nil, fmt.Errorf("%s was removed from the alliance; restore on another coordinator", identity.Name)
@@ -54,7 +57,7 @@ func (r *restorer) makePlan(answers survey) (*plan, error) {
 	if err == nil && reason.text == "" {
 		err = r.planSamePool(p, answers)
 	} else if err == nil {
-		err = r.planNewPool(p, answers, reason)
+		err = r.planNewPool(ctx, p, answers, reason)
 	}
 	if err != nil {
 		return nil, err
@@ -278,7 +281,7 @@ func (r *restorer) assignNewPoolStorageNodes(p *plan, answers survey) error {
 	return err
 }
 
-func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
+func (r *restorer) planNewPool(ctx context.Context, p *plan, answers survey, loss lossReason) error {
 	reports, reason := answers.reports, loss.text
 	if !r.AllowsNewPoolID {
 		if silent := recovery.CountVotes(r.getVoters(), reports).Silent; len(silent) > 0 {
@@ -299,6 +302,11 @@ func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
 	}
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)
 	p.next.Learners = excludeNames(protocol.ListNames(p.next.Coordinators), []string{p.actor.Name})
+	// The rest of the plan applies to the recovered state.
+	r, err := r.extendStagedLog(ctx, p, answers)
+	if err != nil {
+		return err
+	}
 	if err := r.assignNewPoolStorageNodes(p, answers); err != nil {
 		return err
 	}
@@ -325,16 +333,27 @@ func (r *restorer) planNewPool(p *plan, answers survey, loss lossReason) error {
 	return nil
 }
 
-// updateState raises the cluster version, because only nodes that support it take part in epochs.
 func (p *plan) updateState(state kv.ReadWriter) error {
+	for _, change := range p.recoveredChanges {
+		if change.NewValue == nil {
+			state.Delete([]byte(change.Key))
+		} else {
+			state.Set([]byte(change.Key), change.NewValue)
+		}
+	}
+	if err := p.prepareState(state); err != nil {
+		return err
+	}
+	return ledger.Apply(state, ledger.EncodeCommand(p.actor, p.timeMs, p.command)).Err
+}
+
+// prepareState raises the cluster version, because only nodes that support it take part in epochs. It is idempotent.
+func (p *plan) prepareState(state kv.ReadWriter) error {
 	if !slices.Equal(ledger.GetDirectory(state).Coordinators, p.next.Coordinators) {
 		ledger.SetCoordinators(state, p.next.Coordinators, protocol.Attribution{})
 	}
 	raise := ledger.RaiseClusterVersion{
 		Version: protocol.ClusterVersion5, Coordinators: protocol.ListNames(p.next.Coordinators),
 	}
-	if err := ledger.Apply(state, ledger.EncodeCommand(p.actor, p.timeMs, raise)).Err; err != nil {
-		return err
-	}
-	return ledger.Apply(state, ledger.EncodeCommand(p.actor, p.timeMs, p.command)).Err
+	return ledger.Apply(state, ledger.EncodeCommand(p.actor, p.timeMs, raise)).Err
 }

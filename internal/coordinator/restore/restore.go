@@ -82,6 +82,8 @@ type survey struct {
 	reports recovery.Reports
 	// trees holds the pool log of the catalog at each address, from before the reports.
 	trees map[string]tlog.Tree
+	// directories holds the directory at each address, if the pool ID may change. Nodes of 0.7.0 supply none.
+	directories map[string]*protocol.Directory
 	// failures holds an error for each node that runs, but has sent no report. Such a node is not destroyed.
 	failures map[string]error
 	// untrustedNames are the failed nodes whose certificate this coordinator refuses.
@@ -113,7 +115,7 @@ func Run(ctx context.Context, client *rpc.Client, node replication.OfflineNode, 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := r.makePlan(probes); err != nil {
+	if _, err := r.makePlan(ctx, probes); err != nil {
 		return nil, err
 	}
 
@@ -135,7 +137,7 @@ func Run(ctx context.Context, client *rpc.Client, node replication.OfflineNode, 
 	if len(r.nodes) > nodeCount || recovery.GetEpoch(r.staged.End.Term) >= request.Epoch {
 		return nil, errNodesChanged
 	}
-	final, err := r.makePlan(promises)
+	final, err := r.makePlan(ctx, promises)
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +155,7 @@ func (r *restorer) probeNodes(ctx context.Context) (survey, error) {
 		if err := r.stageNewestLog(ctx, probes); err != nil {
 			return probes, errors.Join(probes.checkFailures(nil), err)
 		}
+		r.addLaterStorageNodes(probes)
 		if len(r.nodes) == nodeCount {
 			return probes, probes.checkFailures(r.listUntrustedStorageNames(probes))
 		}
@@ -173,13 +176,24 @@ func (r *restorer) collectPromises(ctx context.Context, request protocol.Promise
 
 func (r *restorer) surveyNodes(ctx context.Context, request protocol.PromiseRequest) survey {
 	answers := survey{reports: recovery.Reports{}, trees: map[string]tlog.Tree{}, failures: map[string]error{}}
+	answers.directories = map[string]*protocol.Directory{}
 	var mutex sync.Mutex
 	r.callNodes(ctx, func(ctx context.Context, node protocol.Node) {
 		// A coordinator refuses this call, and so does a storage node that has lost its catalog and directory.
-		if tree, err := rpc.CallNode(ctx, r.client, node, protocol.GetCatalogTree, protocol.Empty{}); err == nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			answers.trees[node.Address] = tree
+		tree, err := rpc.CallNode(ctx, r.client, node, protocol.GetCatalogTree, protocol.Empty{})
+		if err != nil {
+			return
+		}
+		var directory protocol.Directory
+		if r.AllowsNewPoolID {
+			// recoverCatalog fails if it needs a directory that is absent.
+			directory, _ = rpc.CallNode(ctx, r.client, node, protocol.CopyDirectory, protocol.DirectoryRequest{})
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		answers.trees[node.Address] = tree
+		if directory.Revision > 0 {
+			answers.directories[node.Address] = &directory
 		}
 	})
 	r.callNodes(ctx, func(ctx context.Context, node protocol.Node) {

@@ -1,0 +1,154 @@
+package storage_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/ledger/ledgertest"
+	"cirrus.example/cirrus/internal/coordinator/restore"
+	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/internal/protocol"
+	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/transport/rpc"
+	"cirrus.example/cirrus/test/slowtest"
+)
+
+// eraseAllButCatalogs returns the leaves of the pool log, once every running node has them and every layout.
+func (c *testCluster) eraseAllButCatalogs() (leaves []string) {
+	c.StopValidators()
+	nodes := slices.DeleteFunc(slices.Clone(c.Storage), func(node *testNode) bool { return !node.IsRunning() })
+	c.waitForFullRedundancy(nodes...)
+	client := c.OpenClient(c.Coordinators[0].Name)
+	for request, hasMore := (protocol.CatalogRequest{}), true; hasMore; request.Version = int64(len(leaves)) {
+		changes := coordinatortest.Call(c.t, client, protocol.GetCatalogChanges, request)
+		for _, layout := range changes.Layouts {
+			request.LayoutRevision = layout.Revision
+		}
+		leaves, hasMore = append(leaves, changes.Leaves...), changes.HasMore
+	}
+	c.WaitUntil(func(t *assert.CollectT) {
+		for _, node := range nodes {
+			tree, err := rpc.CallNode(c.t.Context(), client, node.Node, protocol.GetCatalogTree, protocol.Empty{})
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, tree.N, int64(len(leaves)))
+		}
+	})
+	c.EraseCoordinators()
+	c.deleteData("archive", nodes...)
+	return leaves
+}
+
+// requireRecoveredPool also verifies the audit trail, and reads every acknowledged file from node.
+func (c *testCluster) requireRecoveredPool(leaves []string, node *testNode) {
+	c.t.Helper()
+	request := protocol.PageRequest{Version: int64(len(leaves))}
+	require.Equal(c.t, leaves, coordinatortest.Call(c.t, c.Auditor, protocol.GetPage, request).Leaves)
+	c.VerifyTrail()
+	c.requireAllFiles(node)
+}
+
+func TestNewPoolRecoversBatchesStripesAndRecallsFromCatalogs(t *testing.T) {
+	c := startCluster(t, 3)
+	backupPath := c.SaveBackup()
+	repeated := c.NewUpload(c.Sites[0])
+	release := c.publishUpload(c.Storage[0], repeated)
+	packed := c.newUploads(3)
+	c.sendStripe(c.Storage[0], packed...)
+	c.requireAccepted(packed...)
+	recalledSite := c.Sites[2]
+	coordinatortest.Call(t, c.OperatorClient, protocol.Recall, protocol.RecallRequest{
+		RequestID: "1", Site: recalledSite.Name, GeneratorID: recalledSite.GeneratorID, Reason: "test",
+	})
+	leaves := c.eraseAllButCatalogs()
+
+	c.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
+	c.RejoinMembers()
+	c.requireRecoveredPool(leaves, c.Storage[1])
+	c.StartValidators(c.Sites, nil)
+	recovered := coordinatortest.Call(t, c.Sites[0].Client, protocol.GetRelease,
+		protocol.ReleaseRequest{ReleaseID: repeated.ReleaseID})
+	require.Equal(t, release.Version, recovered.Version)
+	require.Greater(t, c.publishBatches(c.Storage[0], 1).Version, int64(len(leaves)))
+	require.Contains(t, c.PublishUpload(c.Storage[0], c.NewUpload(recalledSite)).Reason, "recalled")
+	c.waitForFullRedundancy(c.Storage...)
+	c.waitForBackgroundPasses()
+	c.requireAllFiles(c.Storage[2])
+}
+
+func TestNewPoolRecoversTheTablesAndViewsOfSitesThatTheBackupLacks(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	cluster := coordinatortest.StartWithConfig(t, coordinatortest.Config{
+		CoordinatorCount: 1, StorageCount: 1, StorageMode: coordinatortest.FullStorage,
+		StorageOptions: storage.Options{CacheSize: 1},
+	})
+	exchange := &coordinatortest.Exchange{Cluster: cluster, Schema: testSchema.ResolveEncoding(schema.EncodingRaw)}
+	c := &testCluster{Exchange: exchange, t: t}
+	c.Auditor = c.JoinMember("auditor", protocol.RoleAuditor)
+	backupPath := c.SaveBackup()
+	c.Sites = c.AddSites(testSchema, 6)
+	calibrateTable := func() {
+		c.StopValidators = c.StartValidators(c.Sites, nil)
+		for _, site := range c.Sites[:3] {
+			calibration := c.NewUpload(site)
+			calibration.IsCalibration = true
+			require.Equal(t, protocol.StateCalibrated, c.PublishUpload(c.Storage[0], calibration).State)
+		}
+	}
+	calibrateTable()
+	last := c.publishBatches(c.Storage[0], minPublisherCount)
+	c.WaitUntil(func(t *assert.CollectT) {
+		request := protocol.PageRequest{Version: last.Version + 1}
+		_, err := rpc.CallLeader(c.t.Context(), c.Auditor, protocol.GetPage, request)
+		require.NoError(t, err, "the pool has no model yet")
+	})
+	leaves := c.eraseAllButCatalogs()
+
+	c.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
+	c.Auditor = c.RejoinMember(c.Auditor.Identity.Peer)
+	c.requireRecoveredPool(leaves, c.Storage[0])
+	require.Equal(t, testSchema.Document(), c.GetDirectory().Tables[0].Schema)
+
+	for _, site := range c.Sites {
+		invitation := c.InviteMember(site.Name, protocol.RoleSite)
+		site.Client = c.RedeemInvitation(invitation)
+		for _, kind := range []protocol.ArtifactKind{protocol.ArtifactGenerator, protocol.ArtifactReference} {
+			coordinatortest.Call(t, site.Client, protocol.ChargeArtifact, ledgertest.NewCharge(site.Name, site.Table, kind))
+		}
+		restoreID := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{}).RestoreID
+		coordinatortest.Call(t, site.Client, protocol.ConfirmCharges, protocol.ChargeConfirmation{RestoreID: restoreID})
+	}
+	calibrateTable()
+	c.publishBatches(c.Storage[0], 1)
+	// The recovered model has a source of this site, so its view is withdrawn.
+	recall := protocol.RecallRequest{RequestID: "1", Site: c.Sites[1].Name, Reason: "test"}
+	version := coordinatortest.Call(t, c.OperatorClient, protocol.Recall, recall).Index
+	page := coordinatortest.Call(t, c.Auditor, protocol.GetPage, protocol.PageRequest{Version: version})
+	require.Contains(t, page.Leaves[version-1], "recalled batch")
+	c.VerifyTrail()
+}
+
+func TestNewPoolRecoversTheSealedFilesThatMovedToANodeThatTheBackupLacks(t *testing.T) {
+	c := startSealedCluster(t, 3)
+	c.stopSealing()
+	options := restore.Options{BackupPath: c.SaveBackup(), TileDirectory: c.saveTiles()}
+	added, removed := c.startNewNode(), c.Storage[0]
+	c.changeNodes(protocol.StorageChange{Add: []protocol.Node{added.Node}, Remove: []string{removed.Name}})
+	removed.Stop()
+	c.publishBatches(added, 1)
+	leaves := c.eraseAllButCatalogs()
+
+	report := c.RestoreAsNewPool(options)
+	require.Empty(t, report.RemovedStorageNodes)
+	c.RejoinMembers()
+	directory := c.GetDirectory()
+	require.Empty(t, directory.NextStorageNodes)
+	require.ElementsMatch(t, []protocol.Node{c.Storage[1].Node, c.Storage[2].Node, added.Node}, directory.StorageNodes)
+	c.waitForFullRedundancy(c.Storage[1:]...)
+	c.Storage[1].Stop()
+	c.requireRecoveredPool(leaves, added)
+}
