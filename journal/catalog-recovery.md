@@ -38,4 +38,4 @@ Logs that hold that command predate revisions, so their replay is unchanged.
 
 ## Tests
 
-`TestNewPoolKeepsTheBatchesThatOnlyCatalogsHold`, and the three `TestNewPoolRecovers…` tests of `internal/storage`.
+`TestNewPoolKeepsTheBatchesThatOnlyCatalogsHold`, and the four `TestNewPoolRecovers…` tests of `internal/storage`.

@@ -79,6 +79,41 @@ func TestNewPoolRecoversBatchesStripesAndRecallsFromCatalogs(t *testing.T) {
 	c.requireAllFiles(c.Storage[2])
 }
 
+func TestNewPoolRecoversALaterRevisionAndTheAcceptanceOfAPendingRelease(t *testing.T) {
+	c := startCluster(t, 1)
+	c.StopValidators()
+	pending := c.NewUpload(c.Sites[0])
+	_, err := pending.Send(t.Context(), c.Storage[0].Address)
+	require.NoError(t, err)
+	backupPath := c.SaveBackup()
+	c.StopValidators = c.StartValidators(c.Sites, nil)
+	accepted := c.publishUpload(c.Storage[0], pending)
+	require.Equal(t, protocol.StateAccepted, accepted.State)
+	altered := schema.MustParse(`{name: labs, kind: table, one_row_per_patient: true, label: label, columns: [
+		{name: age, type: integer, min: 0, max: 110}, {name: lactate, type: float, min: 0.1, max: 30},
+		{name: label, type: category, values: ["0", "1"]},
+		{name: weight, type: float, min: 1, max: 300}]}`)
+	alteration := protocol.AlterTableRequest{Schema: altered.Document()}
+	coordinatortest.Call(t, c.OperatorClient, protocol.AlterTable, alteration)
+	directory := c.GetDirectory()
+	c.WaitUntil(func(t *assert.CollectT) {
+		copied, err := rpc.CallNode(c.t.Context(), c.OpenClient(c.Coordinators[0].Name), c.Storage[0].Node,
+			protocol.CopyDirectory, protocol.DirectoryRequest{})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, copied.Revision, directory.Revision)
+	})
+	leaves := c.eraseAllButCatalogs()
+
+	require.Empty(t, c.RestoreAsNewPool(restore.Options{BackupPath: backupPath}).RejectedReleases)
+	c.RejoinMembers()
+	c.requireRecoveredPool(leaves, c.Storage[0])
+	request := protocol.ReleaseRequest{ReleaseID: pending.ReleaseID}
+	require.Equal(t, accepted.Version, coordinatortest.Call(t, c.Sites[0].Client, protocol.GetRelease, request).Version)
+	revisions := c.GetDirectory().Tables[0].LaterRevisions
+	require.Len(t, revisions, 1)
+	require.Equal(t, directory.Tables[0].LaterRevisions[0].Schema, revisions[0].Schema)
+}
+
 func TestNewPoolRecoversTheTablesAndViewsOfSitesThatTheBackupLacks(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -117,7 +152,8 @@ func TestNewPoolRecoversTheTablesAndViewsOfSitesThatTheBackupLacks(t *testing.T)
 		invitation := c.InviteMember(site.Name, protocol.RoleSite)
 		site.Client = c.RedeemInvitation(invitation)
 		for _, kind := range []protocol.ArtifactKind{protocol.ArtifactGenerator, protocol.ArtifactReference} {
-			coordinatortest.Call(t, site.Client, protocol.ChargeArtifact, ledgertest.NewCharge(site.Name, site.Table, kind))
+			charge := ledgertest.NewCharge(site.Name, site.Table, kind)
+			coordinatortest.Call(t, site.Client, protocol.ChargeArtifact, charge)
 		}
 		restoreID := coordinatortest.Call(t, site.Client, protocol.GetAccount, protocol.Empty{}).RestoreID
 		coordinatortest.Call(t, site.Client, protocol.ConfirmCharges, protocol.ChargeConfirmation{RestoreID: restoreID})
