@@ -132,7 +132,8 @@ func waitForReplacement(site *state.Site, artifacts []state.ArtifactInfo) {
 	isReplaced := func(receipt protocol.Charge) bool {
 		return slices.ContainsFunc(artifacts, func(artifact state.ArtifactInfo) bool {
 			return receipt.Table == artifact.Table && receipt.Kind == artifact.Kind &&
-				receipt.Revision == artifact.Revision && receipt.ArtifactID != artifact.ID
+				receipt.ArtifactID != artifact.ID &&
+				(receipt.Revision == artifact.Revision || site.IsRevisionOpen(artifact.Table, artifact.Revision))
 		})
 	}
 	if timeOfDay == "" && slices.ContainsFunc(receipts, isReplaced) {

@@ -433,3 +433,19 @@ func TestRefreshEndsAtTheNextFullMinute(t *testing.T) {
 		requireEndTime(time.Minute + 7*time.Second)
 	})
 }
+
+func TestFirstFitOnARevisionWaitsOnlyIfThatIsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site, flags, _, _ := prepareFit(t, "")
+		used := protocol.Charge{Table: flags.table, Kind: protocol.ArtifactGenerator}
+		require.NoError(t, site.SaveReceipts([]protocol.Charge{used}))
+		var fitted state.ArtifactInfo
+		fitted.ID[0], fitted.Table, fitted.Kind, fitted.Revision = 1, used.Table, used.Kind, protocol.NewSchemaRevision(2)
+		for _, isOpen := range []bool{false, true, false} {
+			require.NoError(t, site.SaveRevisionOpen(fitted.Table, fitted.Revision, isOpen))
+			startTime := time.Now()
+			waitForReplacement(site, []state.ArtifactInfo{fitted})
+			require.Equal(t, isOpen, time.Since(startTime) > 0)
+		}
+	})
+}

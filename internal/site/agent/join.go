@@ -78,8 +78,12 @@ func saveTable(site *state.Site, table *protocol.Table, isMember bool) error {
 	err = site.CacheRevision(first, protocol.FirstRevision)
 	for index := 0; err == nil && index < len(table.LaterRevisions); index++ {
 		var later *schema.Schema
+		revision := protocol.NewSchemaRevision(index + 2)
 		if later, err = kind.ParseSchema([]byte(table.LaterRevisions[index].Schema)); err == nil {
-			err = site.CacheRevision(later, protocol.NewSchemaRevision(index+2))
+			err = site.CacheRevision(later, revision)
+		}
+		if err == nil {
+			err = site.SaveRevisionOpen(first.Name, revision, table.LaterRevisions[index].IsCalibrated)
 		}
 	}
 	return errors.Join(membershipError, err)

@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/protocol"
 )
 
-const approvalSuffix = ".approval"
+const approvalSuffix, openSuffix = ".approval", ".open"
 
 var approvalFormat = codec.Format{Name: "site revision approval", Version: 1}
 
@@ -64,6 +64,16 @@ func (s *Site) CacheRevision(listed *schema.Schema, revision protocol.SchemaRevi
 		return fmt.Errorf("this site refuses %s: %w", revision.DescribeTable(listed.Name), err)
 	}
 	return writeRecord(s.getRevisionPath(listed.Name, revision), schemaFormat, listed.Document())
+}
+
+// SaveRevisionOpen caches whether a later revision takes releases, so that training needs no network.
+func (s *Site) SaveRevisionOpen(table string, revision protocol.SchemaRevision, isOpen bool) error {
+	return setMarker(s.getRevisionPath(table, revision)+openSuffix, isOpen)
+}
+
+// IsRevisionOpen returns the last value of SaveRevisionOpen.
+func (s *Site) IsRevisionOpen(table string, revision protocol.SchemaRevision) bool {
+	return hasMarker(s.getRevisionPath(table, revision) + openSuffix)
 }
 
 // LoadRevisions returns the cached schemas of table, from the first revision. It is empty for an unknown table.

@@ -16,7 +16,10 @@ the full minute too, unless `--announce-at` is set.
 - Changing only the agent: `site train && site publish` would silently publish the earlier generator, and the request's time would still show the fit's end.
 - Storing the artifact at the full minute: a kill during the wait would lose a paid fit.
 
-**Cost.** A refresh takes up to a minute longer. A revision's first fit does not wait, because requests keep the earlier generator until the revision opens.
+**Cost.** A refresh takes up to a minute longer. A closed revision's first fit does not wait, because requests keep the earlier generator until the revision opens.
+
+**A regression.** At first no revision's first fit waited. A tester (a model) found that on an open revision, `site train && site publish` then published from the
+earlier revision's generator. `site run` now caches which revisions are open, in empty files under `schemas/` (`TestFirstFitOnARevisionWaitsOnlyIfThatIsOpen`).
 
 **Also.** A check that takes the exit of `site train` for the fit's end now finds that the exchange knows it. It must use the header's modification time.
 
