@@ -59,6 +59,8 @@ experiments that preceded this code. Add a line here for each new entry.
 | [ledger-background-work](ledger-background-work.md) | The leader's background work at 150,000 releases a minute | |
 | [vote-replication](vote-replication.md) | A refit costs what changed | |
 | [late-uploads](late-uploads.md) | Late uploads take only the spare capacity | |
+| [batch-cpu](batch-cpu.md) | The CPU time of a lab batch in 0.8.0 | |
+| [catalog-recovery](catalog-recovery.md) | Recovering a new pool from the catalogs | |
 
 ## Screening
 

@@ -46,3 +46,32 @@ func TestAdjacentDeletionsAreWrittenAsRuns(t *testing.T) {
 	}
 	require.Equal(t, [][]byte{makeKey(retainedIndex), makeKey(keyCount - 1)}, remainingKeys)
 }
+
+func TestRunCoversOnlyKeysThatStayDeleted(t *testing.T) {
+	const keyCount = 60
+	makeKey := func(index int) []byte { return fmt.Appendf(nil, "key-%03d", index) }
+	for _, rewrittenIndex := range []int{10, 30} {
+		// Restoring the old value drops the key from the changes.
+		for _, value := range []string{"old", "new"} {
+			store := NewMemory()
+			var deletions []Change
+			for index := range keyCount {
+				if store.Set(makeKey(index), []byte("old")); index >= 10 {
+					deletions = append(
+						deletions,
+						Change{Key: string(makeKey(index)), OldValue: []byte("old"), IsAdjacent: true},
+					)
+				}
+			}
+			overlay := NewOverlay(store)
+			overlay.Delete(makeKey(0))
+			overlay.DeleteScanned(deletions)
+			overlay.Set(makeKey(rewrittenIndex), []byte(value))
+			WriteChanges(store, overlay.ListChanges(func(string) bool { return false }))
+			for index := range keyCount {
+				require.Equal(t, overlay.Get(makeKey(index)), store.Get(makeKey(index)), index)
+			}
+			require.Equal(t, "old", string(store.Get(makeKey(5))))
+		}
+	}
+}

@@ -126,14 +126,18 @@ func (o *Overlay) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 // that was set without being read is taken to be absent from the base if isNew says so.
 func (o *Overlay) ListChanges(isNew func(key string) bool) []Change {
 	changes := make([]Change, 0, len(o.written))
+	followsDeletion := false
 	for _, entry := range o.written {
 		change := entry.Change
+		// A later Set of a scanned key ends its run.
+		change.IsAdjacent = change.IsAdjacent && followsDeletion && change.NewValue == nil
 		if !entry.isRead && (change.NewValue == nil || !isNew(change.Key)) {
 			change.OldValue = o.base.Get([]byte(change.Key))
 		}
 		if (change.OldValue == nil) != (change.NewValue == nil) || !bytes.Equal(change.OldValue, change.NewValue) {
 			changes = append(changes, change)
 		}
+		followsDeletion = change.NewValue == nil && change.OldValue != nil
 	}
 	return changes
 }

@@ -1,7 +1,7 @@
 package kv
 
 // DeleteScanned deletes keys whose OldValue a Scan has just yielded, without reading them again. The caller must not
-// write a key within a run of pairs with IsAdjacent afterwards.
+// add a key between two adjacent ones afterwards.
 func (o *Overlay) DeleteScanned(pairs []Change) {
 	followsNewWrite := false
 	for _, pair := range pairs {

@@ -37,6 +37,7 @@
 | [attack-benchmark-misses-its-cache](attack-benchmark-misses-its-cache.md) | `cirrus-bench attack` missed its cache at every run |
 | [joined-equalities-favor-missing-cells](joined-equalities-favor-missing-cells.md) | Equalities joined by AND made cells missing |
 | [quality-report-approves-distorted-columns](quality-report-approves-distorted-columns.md) | The quality report approved generators that distort a column |
+| [noise-inflates-one-generators-mean](noise-inflates-one-generators-mean.md) | One generator's mean troponin was ten times the real one |
 
 ## The view combined unlike publishers
 

@@ -39,6 +39,8 @@ An order statistic or a redraw tolerated one wrong site too few.
 | [validator-frames-storage-node](validator-frames-storage-node.md) | One validator made the audit report blame a correct storage node |
 | [omitted-class-floor-was-marginal](omitted-class-floor-was-marginal.md) | A new assertion on mislabeled scans failed in three runs of ten |
 | [range-backdoor-passes](range-backdoor-passes.md) | Panels accepted two thirds of the workloads' range backdoor |
+| [open-revision-closes](open-revision-closes.md) | One new site closed an open revision |
+| [silent-site-keeps-revision-closed](silent-site-keeps-revision-closed.md) | One silent site of ten kept a revision closed |
 
 ## A window is state on one node
 

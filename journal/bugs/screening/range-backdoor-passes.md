@@ -17,7 +17,9 @@ under a quarter of the class, are gone. The second test now passes a tail of 85%
 | Honest batches rejected in it | 2 of 66,526 | 1 of 66,925 |
 | Honest batches that `label_range` rejected in `attack screen`: the same generators of Adult, Diabetes and Sepsis, 11 alliances of 30 sites | 0 of 2,970 | 0 of 2,970 |
 
-The removed rules were made for generators that saturated Adult's capital gain. None of the 300 present ones did.
+The removed rules were made for generators that saturated Adult's capital gain. None of the present ones did, so these runs do not show the cost for such a generator.
+It can again lose every batch if the other sites' exemption predicts 75% or less, as one site did in [the first tuning](honest-batches-rejected.md#wrong-guesses-and-failed-attempts).
+Site seeds 1 to 3, 1201 and 1202 were not repeated.
 
 **Failed attempts.** Keeping the limit of 90% where the exemption predicts over 50% rejected all 400 pairs of generator and reference. But the simulator's real rows
 have a stronger tail (52% to 70%) than its generators, and then every trigger passed again. A bound of 75% for the exemption alone left one site of 20, through the reference's 50%.

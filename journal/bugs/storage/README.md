@@ -71,6 +71,7 @@ A shard or a quorum was counted that did not exist, or was rewritten without nee
 | [status-ignores-unreadable-segments](status-ignores-unreadable-segments.md) | The status said `ok reading` while the only holder could not open its segments |
 | [inspection-windows-fill-memory](inspection-windows-fill-memory.md) | A storage node took nine times its `--memory-mib` |
 | [snapshot-scans-sealed-records](snapshot-scans-sealed-records.md) | A ledger snapshot timed out on records that were already sealed |
+| [wide-batch-never-regains-spare-shard](wide-batch-never-regains-spare-shard.md) | A wide batch never regained its spare shard |
 
 ## A decision on a lost file used stale or partial evidence
 

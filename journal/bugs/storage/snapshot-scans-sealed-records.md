@@ -17,6 +17,9 @@ A replica's store took 500,000 pairs of records of 1,200 and 300 bytes, deleted 
 | The range, and each record too | 10.7, 10.5 | 0.52, 0.48 | 0.11, 0.11 |
 | **The range** | 9.1, 9.1 | 0.38, 0.42 | 0.08, 0.08 |
 
+A reviewer (a model) found that the first version would delete live keys if a command set a scanned key again, which none does. Such a key now ends its run
+(`TestRunCoversOnlyKeysThatStayDeleted`).
+
 **Not built:** taking the snapshot from an idle follower. Nothing would compare that follower's state with the acknowledged hash before it replaces an archive.
 
 **Tests.** `TestAdjacentDeletionsAreWrittenAsRuns` and `TestRunIsDeletedAsOneRange`. The store in memory deletes whole ranges too, so
