@@ -11,6 +11,8 @@ import (
 
 const (
 	compensationRoundCount, compensationRowCount = 16, 100_000
+	// missingRoundCount more rounds fit only the missing shares, if one of them is off by over maxMissingShareError.
+	missingRoundCount, maxMissingShareError = 12, 0.01
 	// Columns of one constraint correct the same error, so each takes only a part of its step.
 	initialStepFraction = 0.5
 	// A step overshot if the divergence grew by more than its sampling error.
@@ -41,40 +43,71 @@ func CompensateConstraints(
 	if len(tableSchema.Constraints) == 0 {
 		return
 	}
+	c := compensation{
+		model: model, expectedShares: expectedShares, equations: equations,
+		constraintCount: len(tableSchema.Constraints),
+	}
+	point := c.fitShares(expectedShares, compensationRoundCount, measureShareGaps)
+	// If no valid rows have the expected levels, those dominate the divergence, and the missing shares stay too high.
+	for column, expected := range expectedShares {
+		if code := len(expected) - 1; expected[code]*math.Abs(point.gaps[column][code]) > maxMissingShareError {
+			c.fitShares(point.shares, missingRoundCount, measureMissingGaps)
+			return
+		}
+	}
+}
+
+// compensation holds the arguments of CompensateConstraints, and what it measures in the first sample.
+type compensation struct {
+	model           ShareModel
+	expectedShares  [][]float64
+	equations       []Equation
+	constraintCount int
+	isDetermined    []bool
+	minValidCount   int
+}
+
+// gapFunc is measureShareGaps or measureMissingGaps.
+type gapFunc func(codes []byte, validRows []int32, expectedShares []float64, isAllowed *[256]bool) []float64
+
+// fitShares starts from shares, which the model must have, and leaves it at the point that it returns.
+func (c *compensation) fitShares(shares [][]float64, roundCount int, measureGaps gapFunc) compensationPoint {
 	// A code is allowed once a valid row has had it. Any other may be forbidden, and no share would restore it.
-	isAllowed := make([][256]bool, len(expectedShares))
-	isDetermined := make([]bool, len(expectedShares))
-	shares, stepFraction, minValidCount := expectedShares, initialStepFraction, 0
-	accepted := compensationPoint{divergence: math.Inf(1)}
-	for round := range compensationRoundCount {
-		rows := model.Sample([32]byte{byte(round)}, compensationRowCount)
-		validRows := rows.selectValidRows(make([]int, len(tableSchema.Constraints)))
-		if round == 0 {
-			minValidCount = min(len(validRows), minCompensatedValidShare*compensationRowCount)
-			for _, e := range equations {
-				isDetermined[e.Column] = rows.measureDeterminedShare(e) > maxDeterminedShare
+	isAllowed := make([][256]bool, len(shares))
+	stepFraction := initialStepFraction
+	var accepted compensationPoint
+	for round := range roundCount {
+		rows := c.model.Sample([32]byte{byte(round)}, compensationRowCount)
+		validRows := rows.selectValidRows(make([]int, c.constraintCount))
+		if c.isDetermined == nil {
+			c.isDetermined = make([]bool, len(shares))
+			c.minValidCount = min(len(validRows), minCompensatedValidShare*compensationRowCount)
+			for _, e := range c.equations {
+				c.isDetermined[e.Column] = rows.measureDeterminedShare(e) > maxDeterminedShare
 			}
 		}
 		point := compensationPoint{shares: shares}
-		for column, expected := range expectedShares {
-			gaps := measureShareGaps(rows.Columns[column], validRows, expected, &isAllowed[column])
-			if isDetermined[column] {
+		for column, expected := range c.expectedShares {
+			gaps := measureGaps(rows.Columns[column], validRows, expected, &isAllowed[column])
+			if c.isDetermined[column] {
 				clear(gaps)
 			}
 			point.gaps = append(point.gaps, gaps)
 			point.divergence += floats.Dot(expected, gaps)
 		}
-		if len(validRows) >= minValidCount && point.divergence <= maxDivergenceGrowth*accepted.divergence {
+		if round == 0 ||
+			(len(validRows) >= c.minValidCount && point.divergence <= maxDivergenceGrowth*accepted.divergence) {
 			accepted = point
 		} else {
 			stepFraction /= 2
 		}
 		shares = accepted.shares
-		if round < compensationRoundCount-1 {
-			shares = accepted.moveShares(expectedShares, stepFraction)
+		if round < roundCount-1 {
+			shares = accepted.moveShares(c.expectedShares, stepFraction)
 		}
-		model.SetShares(shares)
+		c.model.SetShares(shares)
 	}
+	return accepted
 }
 
 // compensationPoint is the result of drawing with shares. divergence is the relative entropy of the valid rows' columns.
@@ -117,4 +150,17 @@ func measureShareGaps(codes []byte, validRows []int32, expectedShares []float64,
 		}
 	}
 	return gaps
+}
+
+// measureMissingGaps is measureShareGaps with all levels pooled, so that they keep their ratios. The last code is missing.
+func measureMissingGaps(codes []byte, validRows []int32, expectedShares []float64, isAllowed *[256]bool) []float64 {
+	missingCode, isMissing := len(expectedShares)-1, make([]byte, len(codes))
+	for row, code := range codes {
+		if int(code) == missingCode {
+			isMissing[row] = 1
+		}
+	}
+	pooledShares := []float64{floats.Sum(expectedShares[:missingCode]), expectedShares[missingCode]}
+	pooledGaps := measureShareGaps(isMissing, validRows, pooledShares, isAllowed)
+	return append(slices.Repeat(pooledGaps[:1], missingCode), pooledGaps[1])
 }

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/privacy/generator"
+	"cirrus.example/cirrus/test/knownissue"
 	"cirrus.example/cirrus/test/slowtest"
 )
 
@@ -126,4 +127,19 @@ func TestEqualitiesJoinedByAndKeepTheMissingShare(t *testing.T) {
 	} {
 		assert.InDelta(t, 0.5, measureObservedShare(t, constraints), 0.025, constraints)
 	}
+}
+
+// All real rows lie on the boundary, so no model's valid rows have the levels' shares.
+func TestTightInequalitiesKeepTheMissingShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for _, constraints := range []string{`"first <= second"`, `"first + second <= third * 2"`} {
+		assert.InDelta(t, 0.5, measureObservedShare(t, constraints), 0.025, constraints)
+	}
+}
+
+// The true missing share would leave under 5% of the drawn rows valid.
+func TestChainOfTightInequalitiesKeepsTheMissingShare(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	share := measureObservedShare(t, `"first <= second", "second <= third"`)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 0.5, share, 0.025) })
 }

@@ -38,6 +38,7 @@
 | [joined-equalities-favor-missing-cells](joined-equalities-favor-missing-cells.md) | Equalities joined by AND made cells missing |
 | [quality-report-approves-distorted-columns](quality-report-approves-distorted-columns.md) | The quality report approved generators that distort a column |
 | [noise-inflates-one-generators-mean](noise-inflates-one-generators-mean.md) | One generator's mean troponin was ten times the real one |
+| [inequalities-favor-missing-cells](inequalities-favor-missing-cells.md) | An inequality constraint raised the share of missing cells |
 
 ## The view combined unlike publishers
 
