@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"testing/cryptotest"
 
 	"github.com/stretchr/testify/require"
+	"gonum.org/v1/gonum/stat"
 
 	"cirrus.example/cirrus/internal/format/batch"
 	"cirrus.example/cirrus/internal/format/schema"
@@ -51,10 +53,10 @@ func (m riskModel) drawRows(tableSchema *schema.Schema, seed uint64, rowCount in
 
 // measureKeptShare returns the effect in the view of five sites over the true one.
 func (m riskModel) measureKeptShare(
-	t *testing.T, columnCount, patientCount int, measureEffect func(*batch.Batch) float64,
+	t *testing.T, noiseSeed uint64, columnCount, patientCount int, measureEffect func(*batch.Batch) float64,
 ) float64 {
 	slowtest.SkipIfShort(t)
-	cryptotest.SetGlobalRandom(t, 1)
+	cryptotest.SetGlobalRandom(t, noiseSeed)
 	tableSchema := newRiskSchema(columnCount)
 	var publishers []*batch.Batch
 	for site := range uint64(5) {
@@ -81,7 +83,7 @@ func measureLogOdds(rows *batch.Batch, low, high byte, treatments ...byte) float
 }
 
 // measureKeptInteraction returns the share that the view keeps, with 2,300 events at each site.
-func measureKeptInteraction(t *testing.T, columnCount int) float64 {
+func measureKeptInteraction(t *testing.T, noiseSeed uint64, columnCount int) float64 {
 	model := riskModel(func(score float64, isTreated bool) float64 {
 		if isTreated {
 			return -2 + 0.2*score
@@ -91,17 +93,23 @@ func measureKeptInteraction(t *testing.T, columnCount int) float64 {
 	measureSlope := func(rows *batch.Batch, treatment byte) float64 {
 		return measureLogOdds(rows, 101, 200, treatment) - measureLogOdds(rows, 0, 100, treatment)
 	}
-	return model.measureKeptShare(t, columnCount, 19_000,
+	return model.measureKeptShare(t, noiseSeed, columnCount, 19_000,
 		func(rows *batch.Batch) float64 { return measureSlope(rows, 0) - measureSlope(rows, 1) })
 }
 
-// The share is 0.59 on average, and 0.53 to 0.66 with other noise.
+// The share is 0.59 on average, and 0.53 to 0.66 for a single seed. The target is 0.6 for every seed.
 func TestViewOfFewColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
-	require.InDelta(t, 1, measureKeptInteraction(t, 4), 0.5)
+	var shares []float64
+	for index := range uint64(5) {
+		shares = append(shares, measureKeptInteraction(t, index+1, 4))
+	}
+	require.InDelta(t, 0.59, stat.Mean(shares, nil), 0.04)
+	require.Greater(t, slices.Min(shares), 0.5)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.GreaterOrEqual(t, slices.Min(shares), 0.6) })
 }
 
 func TestViewOfManyColumnsKeepsAnInteractionWith2300Events(t *testing.T) {
-	share := measureKeptInteraction(t, 10)
+	share := measureKeptInteraction(t, 1, 10)
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 1, share, 0.4) })
 }
 
@@ -112,7 +120,7 @@ func TestViewKeepsThreeQuartersOfAStepOfOneLogOddsInATail(t *testing.T) {
 		}
 		return -2.2
 	})
-	share := model.measureKeptShare(t, 4, 100_000, func(rows *batch.Batch) float64 {
+	share := model.measureKeptShare(t, 1, 4, 100_000, func(rows *batch.Batch) float64 {
 		return measureLogOdds(rows, 0, 62, 0, 1) - measureLogOdds(rows, 63, 75, 0, 1)
 	})
 	knownissue.ExpectFailure(t, func(t require.TestingT) { require.InDelta(t, 1, share, 0.25) })

@@ -24,5 +24,6 @@ noise in those pairs for triggers. With ten sites of 30,000 rows resampled from 
 
 So wider tables are unchanged, and there the manual was corrected. [Pairs cost them accuracy](../../site-label-model.md) below the threshold.
 
-**Test.** `TestViewOfFewColumnsKeepsAnInteractionWith2300Events`: 0.01 before, and 0.62 after. It asked for 0.6 under the failed attempt, and now asks for half.
-Its code kept 0.6 until a change of the histograms drew other noise. Over 12 seeds the share was 0.59 both before and after that change, and under 0.6 for most seeds.
+**Test.** `TestViewOfFewColumnsKeepsAnInteractionWith2300Events`: 0.01 before, and 0.62 after. That was one seed, and it fell under the test's 0.6 when a change of the
+histograms drew other noise. Over 12 seeds the share was 0.59 both before and after that change. The test now requires a mean of 0.55 to 0.63 over five seeds,
+and over half for each. Its target of 0.6 for each is expected to fail.
