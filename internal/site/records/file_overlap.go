@@ -6,14 +6,21 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // This file tells the shards of one stay from stays in separate files. Their records can be equal, so the files'
 // names decide, which are public. See journal/bugs/input/stays-in-separate-files-merge.md.
 
-// shardNamePattern matches the names that Spark, Dask, Arrow, DuckDB, Hive and BigQuery give the parts of one table.
-var shardNamePattern = regexp.MustCompile(
-	`(?i)(^|[-_.])(part|chunk|shard)[-_.]?\d|^(data_)?\d{1,3}\.|(^|[-_])00\d{2,}[-_.]|[0-9a-f]{8}(-?[0-9a-f]{4}){6}`)
+// shardNamePattern matches the names that table writers give the parts of one table by default.
+var shardNamePattern = regexp.MustCompile(strings.Join([]string{
+	`^part-([mr]-)?\d+([-.]|$)`,     // Spark, Hadoop and Arrow's write_dataset
+	`^[0-9a-f]{32}-\d+\.`,           // Arrow's write_to_dataset
+	`^part\.\d+\.|^\d+\.part(\.|$)`, // Dask
+	`^data_\d{1,3}\.`,               // DuckDB; four digits may be a year
+	`^0\d{5}_\d+(_copy_\d+)?(\.|$)`, // Hive
+	`(^|\D)0{6}\d{6}(\.|$)`,         // BigQuery
+}, "|"))
 
 const (
 	// minInterleavedCount exceeds the late entries that an incremental export usually has.

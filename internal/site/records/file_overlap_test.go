@@ -34,10 +34,18 @@ func TestStaysInSeparateFilesAreNoShardsOfOneStay(t *testing.T) {
 		},
 		"two stays": {formatSeries(50, 10, listTimes(0.1, 7)...), formatSeries(50, 50, listTimes(0.4, 6)...)},
 	} {
-		for _, nameFormat := range []string{"202%d.csv", "data_202%d.csv", "export-%d.csv", "202%d/part-0.csv"} {
+		for _, nameFormat := range []string{
+			"202%d.csv", "data_202%d.csv", "export-%d.csv", "202%d/part-0.csv", "stay_000%d.csv", "admission-000%d.csv",
+			"0%d.csv", "%d.csv", "00000%d.csv", "stay_part_%d.csv", "20240%d_1.csv", "stay_20240101120%d.csv",
+			"3f2b8c1e-5d4a-4c6b-9e7f-0a1b2c3d4e5%d.csv",
+		} {
 			require.Zero(t, countPatientsInFiles(t, nameFormat, stays...), "%s in %s", name, nameFormat)
 		}
-		for _, nameFormat := range []string{"part-0000%d.csv", "data_%d.csv", "%d.csv", "labs-00000000000%d.csv"} {
+		for _, nameFormat := range []string{
+			"part-0000%d.csv", "part-0000%d-3f2b8c1e-5d4a-4c6b-9e7f-0a1b2c3d4e5f-c000.csv", "part-r-0000%d", "part-%d.csv",
+			"3f2b8c1e5d4a4c6b9e7f0a1b2c3d4e5f-%d.csv", "part.%d.csv", "0%d.part", "data_%d.csv", "00000%d_0",
+			"000000_0_copy_%d", "labs-00000000000%d.csv",
+		} {
 			require.Equal(t, 1, countPatientsInFiles(t, nameFormat, stays...), "%s in %s", name, nameFormat)
 		}
 	}

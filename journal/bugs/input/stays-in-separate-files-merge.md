@@ -10,6 +10,9 @@
 that table writers give their shards are parts of one stay. Between other files, recurring times show a restart again, and so do two sorted runs
 that each have three results of their own within the other's period, if a shuffle sorts both with a chance below 1e-5.
 
+The first pattern took any padded number, short number or UUID for a shard's name. A reviewer (a model) found that `stay_0001.csv`, `admission-0001.csv`
+and `01.csv` still merged. It now lists each writer's default name. Shards with other names, such as `0.csv`, need `time_per` with the patient ID.
+
 **Rejected.** Listing the names that mean stays, such as years: an unknown name would merge stays in silence, where it now gives a refusal with advice.
 
 **Cost.** One stay whose test is split by device over two sorted files needs `time_per` with the patient ID.
