@@ -3,15 +3,17 @@ package records
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"cirrus.example/cirrus/internal/format/schema"
+	"cirrus.example/cirrus/test/knownissue"
 )
 
+var doseSchema = schema.MustParse(`{name: t, kind: table, patient_id: id, max_rows_per_patient: 1, label: y, columns: [
+	{name: dose, type: float, min: 0, max: 2000}, {name: count, type: integer, min: 0, max: 2000},
+	{name: y, type: category, values: ["0", "1"]}]}`)
+
 func TestRecordThatFitsWithAnUnquotedSeparatorIsMalformed(t *testing.T) {
-	tableSchema := schema.MustParse(
-		`{name: t, kind: table, patient_id: id, max_rows_per_patient: 1, label: y, columns: [
-		{name: dose, type: float, min: 0, max: 2000}, {name: count, type: integer, min: 0, max: 2000},
-		{name: y, type: category, values: ["0", "1"]}]}`,
-	)
 	for name, test := range map[string]struct {
 		content     string
 		isMalformed bool
@@ -28,12 +30,23 @@ func TestRecordThatFitsWithAnUnquotedSeparatorIsMalformed(t *testing.T) {
 		"no fit if shifted":   {"id,ward,y,count,dose\n1,a,0,40,33,\n", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			_, report := readFormattedRows(t, fixture{schema: tableSchema, content: test.content})
+			_, report := readFormattedRows(t, fixture{schema: doseSchema, content: test.content})
 			if isMalformed := report.UnattributedRecordCount == 1; isMalformed != test.isMalformed ||
 				isMalformed == (report.RowCount == 1) {
 				t.Fatalf("row count %d, issues %v", report.RowCount, report.Issues)
 			}
 		})
+	}
+}
+
+// Each record has an unquoted separator, a blank note, and "high" for a number.
+func TestSplitCellWithAFaultyLaterCellIsMalformed(t *testing.T) {
+	for _, content := range []string{
+		"id;y;address;count;dose;note\n1;0;Main St; 12;40;high;\n",
+		"id,y,dose,count,note\n1,0,36,5,high,\n",
+	} {
+		_, report := readFormattedRows(t, fixture{schema: doseSchema, content: content})
+		knownissue.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, report.RowCount, content) })
 	}
 }
 

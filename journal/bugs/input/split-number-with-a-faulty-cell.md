@@ -13,5 +13,6 @@ reading in every record, and no such file could end its records with a separator
 
 **What remains.** Split text, or a decimal comma, with a faulty later cell, if every shifted cell fits its column. A valid record with a trailing
 separator has the same bytes, and other patients' records must not decide how it is read. Only refusing every trailing separator, as 0.7.0 did, avoids it.
+A separator added to the header would still admit valid files, so this is an open bug and no limit. That refusal would bring back [another bug](csv-trailing-separator.md).
 
-**Test.** `TestRecordThatFitsWithAnUnquotedSeparatorIsMalformed`.
+**Tests.** `TestRecordThatFitsWithAnUnquotedSeparatorIsMalformed`. `TestSplitCellWithAFaultyLaterCellIsMalformed` is expected to fail.
