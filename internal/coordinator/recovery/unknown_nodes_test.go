@@ -6,14 +6,18 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/admin/operator"
 	"cirrus.example/cirrus/internal/coordinator"
 	"cirrus.example/cirrus/internal/coordinator/coordinatortest"
+	"cirrus.example/cirrus/internal/coordinator/recovery"
 	"cirrus.example/cirrus/internal/coordinator/restore"
+	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/transport/membership"
 	"cirrus.example/cirrus/internal/transport/pki"
@@ -170,8 +174,10 @@ func (c *cluster) removeNode(name string) {
 	require.NoError(c.t, operator.RemoveNode(c.t.Context(), c.OperatorClient, name, operator.RemovalOptions{}))
 }
 
-func TestStorageNodeStopsARemovedCoordinatorThatItsPeerFollows(t *testing.T) {
-	c := startSingleHost(t)
+// restartRemovedCoordinator starts host 0 from before its coordinator was replaced, beside a current storage node, and
+// returns once that coordinator refuses requests. The result is the epoch of the copied disks.
+func (c *cluster) restartRemovedCoordinator() (savedEpoch uint64) {
+	savedEpoch = c.getEpoch()
 	rollBack := c.saveFirstHost()
 	c.addStorageNode("second")
 	stopReplacement := c.replaceCoordinator()
@@ -184,6 +190,52 @@ func TestStorageNodeStopsARemovedCoordinatorThatItsPeerFollows(t *testing.T) {
 	rollBack()
 	c.startHosts(0)
 	c.waitForRefusal("second knows of acknowledged changes that the ledger lacks")
+	return savedEpoch
+}
+
+func TestStorageNodeStopsARemovedCoordinatorThatItsPeerFollows(t *testing.T) {
+	startSingleHost(t).restartRemovedCoordinator()
+}
+
+// The peer refuses the heartbeat that prompts the announcement only after the removed coordinator has served it.
+func TestRemovedCoordinatorBeginsNoEpochBesideACurrentStorageNode(t *testing.T) {
+	c := startSingleHost(t)
+	savedEpoch := c.restartRemovedCoordinator()
+	report := c.waitForReport(c.Storage[0].Node, func(protocol.LogReport) bool { return true })
+	epoch := recovery.GetEpoch(report.End.Term)
+	require.GreaterOrEqual(t, epoch, savedEpoch)
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, savedEpoch, epoch) })
+}
+
+func TestReaderWithALaterCheckpointStopsARolledBackLeader(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	tableSchema := schema.MustParse(`{name: t, kind: table, one_row_per_patient: true, label: y, columns: [
+		{name: age, type: integer, min: 0, max: 99}, {name: y, type: category, values: [a, b]}]}`)
+	config := coordinatortest.Config{CoordinatorCount: 1, StorageCount: 1, StorageMode: coordinatortest.FullStorage}
+	e := coordinatortest.StartExchange(t, config, tableSchema, 6)
+	c := &cluster{Cluster: e.Cluster, t: t}
+	rollBack := c.saveFirstHost()
+	e.PublishUpload(e.Storage[0], e.NewUpload(e.Sites[0]))
+	reader, err := client.Open(c.GetProfileDirectory("reader"))
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = reader.WaitForVersion(t.Context(), 1)
+	require.NoError(t, err)
+
+	c.StopAll()
+	rollBack()
+	c.startHosts(0)
+	c.GetDirectory()
+	// The reader refuses the older version, and retries until the timeout.
+	readContext, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = reader.GetLatest(readContext)
+	require.Error(t, err)
+	_, err = rpc.RetryTransient(t.Context(), func(ctx context.Context) (protocol.PoolReport, error) {
+		return rpc.CallNode(ctx, c.OperatorClient, c.Coordinators[0], protocol.VerifyPool, protocol.VerifyPoolRequest{})
+	})
+	knownissue.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestRemovedHostWithOldProfilesAcknowledgesNothing(t *testing.T) {

@@ -21,7 +21,7 @@ peer's coordinators, which may have been removed.
 **Cost.** After a restart of most nodes of both tiers, the first epoch change waits until its coordinator has run for 2 s. Without a leader,
 each storage node makes four small calls a second to each coordinator. One more route, `announce-storage-node`.
 
-**Limit.** Suppose that no node which knows of the later history delivers a message before the old voters acknowledge a write. Their files
+**Limit.** Suppose that no coordinator, storage node or member which knows of the later history delivers a message before the old voters acknowledge a write. Their files
 and messages are then exactly those of a power cut just after the copies were made. There every voter is back with an intact disk, so the
 exchange must serve, and a program cannot act differently on equal inputs. Only a wait for the operator after every power cut would avoid it.
 
@@ -30,7 +30,9 @@ exchange must serve, and a program cannot act differently on equal inputs. Only 
 - Removed coordinators that only removed storage nodes follow get no call. Current nodes could call every former address for ever, but
   those hosts may belong to others by then. `TestRemovedHostWithOldProfilesAcknowledgesNothing` is expected to fail.
 - A peer refuses a heartbeat only once its coordinators serve, so removed ones serve until that announcement arrives.
-- Members send no evidence. A reader refuses the rollback by its checkpoint, but stops no leader.
+  `TestRemovedCoordinatorBeginsNoEpochBesideACurrentStorageNode` is expected to fail.
+- Members send no evidence. A reader refuses the rollback by its checkpoint, but stops no leader. The limit does not cover that case.
+  `TestReaderWithALaterCheckpointStopsARolledBackLeader` is expected to fail.
 
 **Tests.** `TestRolledBackCoordinatorCopiesTheLogOfAnUnknownStorageNode`, `TestUnknownStorageNodeStopsASecondHistory`,
 `TestStorageNodeStopsARemovedCoordinatorThatItsPeerFollows`, `TestAnnouncementWithoutEvidenceOfALossStopsNothing` and
