@@ -440,7 +440,8 @@ func TestFirstFitOnARevisionWaitsOnlyIfThatIsOpen(t *testing.T) {
 		used := protocol.Charge{Table: flags.table, Kind: protocol.ArtifactGenerator}
 		require.NoError(t, site.SaveReceipts([]protocol.Charge{used}))
 		var fitted state.ArtifactInfo
-		fitted.ID[0], fitted.Table, fitted.Kind, fitted.Revision = 1, used.Table, used.Kind, protocol.NewSchemaRevision(2)
+		fitted.ID[0], fitted.Table, fitted.Kind = 1, used.Table, used.Kind
+		fitted.Revision = protocol.NewSchemaRevision(2)
 		for _, isOpen := range []bool{false, true, false} {
 			require.NoError(t, site.SaveRevisionOpen(fitted.Table, fitted.Revision, isOpen))
 			startTime := time.Now()

@@ -121,6 +121,8 @@ func TestUnknownStorageNodeStopsASecondHistory(t *testing.T) {
 			c.StopAll()
 			for _, name := range c.listHostNames(0) {
 				c.EraseDisk(name)
+				// The recovery guide also deletes this record, which the second history may have written.
+				require.NoError(t, os.RemoveAll(filepath.Join(c.GetProfileDirectory(name), "replica-voters")))
 			}
 			c.Storage[1].Restart()
 			c.Storage[2].Restart()
