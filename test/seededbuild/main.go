@@ -1,5 +1,6 @@
 // Command seededbuild builds cirrus and cirrus-bench for the tests, with a privacy noise and a patient split that
-// depend only on the input. Whether a test's generator passes screening then does not vary between runs.
+// depend only on the input. Whether a test's generator passes screening then does not vary between runs, and neither do
+// the rows and the summary of a release whose ID the test chooses.
 //
 // Such programs have no privacy. Their edits exist only in a build overlay, so no release can contain them.
 //
@@ -21,6 +22,9 @@ import (
 //go:embed testdata/seeded_sampler.go
 var seededSampler string
 
+//go:embed testdata/seeded_secret.go
+var seededSecret string
+
 // Each sampler is keyed by the arguments of its release, because releases run in parallel, in any order.
 var edits = []struct{ path, original, replacement string }{
 	{"internal/privacy/dp/release.go", "newSampler()", "newSeededSampler(name, sigma, values)"},
@@ -29,6 +33,12 @@ var edits = []struct{ path, original, replacement string }{
 		"internal/site/state/state.go", "SplitKey: generateSecret()",
 		`SplitKey: [32]byte(fmt.Appendf(nil, "%32s", filepath.Base(directory)))`,
 	},
+	{
+		"internal/site/state/artifacts.go",
+		"SamplingSecret: generateSecret()",
+		"SamplingSecret: s.deriveSamplingSecret()",
+	},
+	{"internal/storage/ingest/inspect.go", "_, _ = rand.Read(seed[:])", "_ = rand.Read"},
 }
 
 func main() {
@@ -41,7 +51,9 @@ func main() {
 }
 
 func buildPrograms(outputDirectory string) (err error) {
-	sources := map[string]string{"internal/privacy/dp/seeded_sampler.go": seededSampler}
+	sources := map[string]string{
+		"internal/privacy/dp/seeded_sampler.go": seededSampler, "internal/site/state/seeded_secret.go": seededSecret,
+	}
 	for _, edit := range edits {
 		if sources[edit.path], err = overlaytest.ReplaceOnce(edit.path, edit.original, edit.replacement); err != nil {
 			return err

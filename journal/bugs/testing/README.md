@@ -20,3 +20,4 @@ The fault was in a test, a checker or the local cluster, not in the product.
 | [local-clusters-share-a-port](local-clusters-share-a-port.md) | Two local clusters choose the same port |
 | [seeded-programs](seeded-programs.md) | The suite depended on the luck of about 100 generators |
 | [storage-tests-assume-settled-layouts](storage-tests-assume-settled-layouts.md) | Two storage tests assumed that the layouts had settled |
+| [chance-rejection-of-a-named-release](chance-rejection-of-a-named-release.md) | Three tests failed CI by chance or by a redraw |

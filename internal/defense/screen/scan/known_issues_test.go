@@ -114,10 +114,12 @@ func drawColorDescriptors(seed uint64, imageCount int) *dataset.Dataset {
 func TestHonestGeneratorsOfFewTexturesPass(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	training, heldOut := drawColorDescriptors(1, 3600), drawColorDescriptors(2, 900)
-	const maxFailureCount = 4
+	// About 26% of the generators fail, and any change to the fit draws them anew. By chance, the count exceeds this limit
+	// in under 1% of the draws. It does so in 95% if the rate doubles.
+	const seedCount, maxFailureCount = 64, 25
 	failureCount := 0
-	// The first seed gave a failure. Calibration raises the thresholds above these floors.
-	for seed := uint64(16); seed < 32; seed++ {
+	// Calibration raises the thresholds above these floors.
+	for seed := uint64(16); seed < 16+seedCount; seed++ {
 		cryptotest.SetGlobalRandom(t, seed)
 		reference := tablescreen.FitReference(heldOut, newAccountant(t, 1e6))
 		rows := tablegenerator.Fit(training, newAccountant(t, 1e6)).Sample([32]byte{}, batch.DefaultRowCount)
