@@ -10,7 +10,7 @@ operator repeated each lost table, site and storage node. The independent check 
 
 ## Design
 
-A restore to a new pool ID extends the staged state by each catalog that continues it, the longest first, and then plans as before. It
+A restore to a new pool ID extends the staged state by each catalog that continues it, the latest pool and then the longest first, and then plans as before. It
 is still offline, and still one synced write. The recovered leaves keep their bytes, so their versions keep their hashes.
 
 | The backup lacks | Source |
@@ -19,10 +19,10 @@ is still offline, and still one synced write. The recovered leaves keep their by
 | Tables and revisions | The same node's directory. Sites calibrate them again. |
 | Storage nodes | That directory, if its storage epoch is later. The survey asks those nodes too, so their archives become candidates. |
 | Sealed layouts that the catalog replaces | The backup's tiles, or the node. |
-| Charges | Each batch's entry, if the ledger has its site. Sites send the rest. |
+| Charges | Each batch's entry, at the site's join if the ledger lacks it. Sites send the rest. |
 | Sites | Nothing. A directory has no caps, and every key is revoked anyway. The operator invites them, and their batches are readable before that. |
 
-A catalog of another lineage or root is skipped. Any other failure refuses the restore, because continuing would give up acknowledged
+A catalog of another root is skipped, and so is one of another lineage, unless that started at or after the end of the staged state. Any other failure refuses the restore, because continuing would give up acknowledged
 batches; the message says how to do that deliberately. `--allow-missing-tiles` also skips a catalog that needs a missing tile.
 
 **A mistake in the replayed code:** it charged a recovered generator without its revision, so the site's own charge would have conflicted.

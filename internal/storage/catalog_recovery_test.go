@@ -1,7 +1,9 @@
 package storage_test
 
 import (
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/format/schema"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/storage"
+	"cirrus.example/cirrus/internal/transport/enrollment"
 	"cirrus.example/cirrus/internal/transport/rpc"
 	"cirrus.example/cirrus/test/slowtest"
 )
@@ -22,8 +25,17 @@ func (c *testCluster) eraseAllButCatalogs() (leaves []string) {
 	c.StopValidators()
 	nodes := slices.DeleteFunc(slices.Clone(c.Storage), func(node *testNode) bool { return !node.IsRunning() })
 	c.waitForFullRedundancy(nodes...)
+	leaves = c.listLeavesOfCatalogs(nodes)
+	c.EraseCoordinators()
+	c.deleteData("archive", nodes...)
+	return leaves
+}
+
+// listLeavesOfCatalogs returns the leaves of the pool log, once each of nodes has them.
+func (c *testCluster) listLeavesOfCatalogs(nodes []*testNode) (leaves []string) {
 	client := c.OpenClient(c.Coordinators[0].Name)
-	for request, hasMore := (protocol.CatalogRequest{}), true; hasMore; request.Version = int64(len(leaves)) {
+	request := protocol.CatalogRequest{Lineage: c.GetDirectory().PoolOrigin.GetLineage()}
+	for hasMore := true; hasMore; request.Version = int64(len(leaves)) {
 		changes := coordinatortest.Call(c.t, client, protocol.GetCatalogChanges, request)
 		for _, layout := range changes.Layouts {
 			request.LayoutRevision = layout.Revision
@@ -37,8 +49,6 @@ func (c *testCluster) eraseAllButCatalogs() (leaves []string) {
 			require.GreaterOrEqual(t, tree.N, int64(len(leaves)))
 		}
 	})
-	c.EraseCoordinators()
-	c.deleteData("archive", nodes...)
 	return leaves
 }
 
@@ -187,4 +197,87 @@ func TestNewPoolRecoversTheSealedFilesThatMovedToANodeThatTheBackupLacks(t *test
 	c.waitForFullRedundancy(c.Storage[1:]...)
 	c.Storage[1].Stop()
 	c.requireRecoveredPool(leaves, added)
+}
+
+func TestNewPoolSanctionsAndChargesASiteThatTheBackupLacks(t *testing.T) {
+	c := startCluster(t, 1)
+	backupPath := c.SaveBackup()
+	charge := ledgertest.NewCharge("lost", testSchema.Name, protocol.ArtifactGenerator)
+	lost := &coordinatortest.Site{
+		Name: "lost", Table: charge.Table, Client: c.JoinMember("lost", protocol.RoleSite),
+		SigningKey: ledgertest.GetSigningKey("lost"), GeneratorID: charge.ArtifactID,
+	}
+	coordinatortest.Call(t, lost.Client, protocol.ChargeArtifact, charge)
+	require.Equal(t, protocol.StateAccepted, c.publishUpload(c.Storage[0], c.NewUpload(lost)).State)
+	c.eraseAllButCatalogs()
+
+	c.RestoreAsNewPool(restore.Options{BackupPath: backupPath})
+	c.RejoinMembers()
+	c.StartValidators(c.Sites, nil)
+	c.publishBatches(c.Storage[0], minPublisherCount)
+	coordinator := c.OpenClient(c.Coordinators[0].Name)
+	request := protocol.CatalogRequest{Lineage: c.GetDirectory().PoolOrigin.GetLineage()}
+	c.WaitUntil(func(t *assert.CollectT) {
+		changes, err := rpc.CallLeader(c.t.Context(), coordinator, protocol.GetCatalogChanges, request)
+		require.NoError(t, err)
+		require.Contains(t, strings.Join(changes.Leaves, ""), "source_indexes", "the pool has no model yet")
+	})
+
+	suspension := protocol.Suspension{Name: lost.Name, IsSuspended: true, Reason: "test"}
+	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, suspension)
+	coordinatortest.Call(t, c.OperatorClient, protocol.Recall,
+		protocol.RecallRequest{RequestID: "1", Site: lost.Name, Reason: "test"})
+	invitation, err := enrollment.PrepareInvitation(t.Context(), c.OperatorClient, lost.Client.Identity.Peer)
+	require.NoError(t, err)
+	_, err = rpc.CallLeader(t.Context(), c.OperatorClient, protocol.Invite, invitation.NewRequest(ledgertest.SiteCap))
+	require.ErrorContains(t, err, "suspended")
+
+	suspension.IsSuspended = false
+	coordinatortest.Call(t, c.OperatorClient, protocol.SetSuspension, suspension)
+	client := c.RedeemInvitation(c.InviteMember(lost.Name, protocol.RoleSite))
+	account := coordinatortest.Call(t, client, protocol.GetAccount, protocol.Empty{})
+	require.Equal(t, []protocol.Charge{charge}, account.Charges)
+	c.VerifyTrail()
+}
+
+func TestRepeatedRestoreRecoversTheCatalogsThatWereSilent(t *testing.T) {
+	c := startCluster(t, 3)
+	c.publishBatches(c.Storage[0], 1)
+	c.waitForFullRedundancy(c.Storage...)
+	options := restore.Options{BackupPath: c.SaveBackup()}
+	c.Storage[0].Stop()
+	c.publishBatches(c.Storage[1], 1)
+	leaves := c.listLeavesOfCatalogs(c.Storage[1:])
+	c.EraseCoordinators()
+	c.deleteData("archive", c.Storage...)
+	c.Storage[1].Stop()
+	c.Storage[2].Stop()
+
+	first := options
+	first.AllowsNewPoolID, first.OperatorName = true, c.Operator
+	first.InvitationPath = filepath.Join(t.TempDir(), "invitation")
+	_, err := c.TryRestore(first)
+	require.NoError(t, err)
+	c.Storage[1].Restart()
+	c.Storage[2].Restart()
+	first.BackupPath = ""
+	_, err = c.TryRestore(first)
+	require.ErrorContains(t, err, "--backup")
+
+	require.Empty(t, c.RestoreAsNewPool(options).RemovedStorageNodes)
+	c.RejoinMembers()
+	c.requireRecoveredPool(leaves, c.Storage[1])
+}
+
+func TestLaterRestoresFromOneBackupRecoverTheCatalogsOfTheNewPools(t *testing.T) {
+	c := startCluster(t, 3)
+	options := restore.Options{BackupPath: c.SaveBackup()}
+	for range 3 {
+		c.publishBatches(c.Storage[0], 1)
+		leaves := c.eraseAllButCatalogs()
+		c.RestoreAsNewPool(options)
+		c.RejoinMembers()
+		c.requireRecoveredPool(leaves, c.Storage[1])
+		c.StopValidators = c.StartValidators(c.Sites, nil)
+	}
 }

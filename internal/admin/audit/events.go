@@ -154,6 +154,11 @@ func (v *verifier) setSuspension(suspension *protocol.Suspension) {
 	v.invalidatePolicies()
 }
 
+// mayBeLostSite reports that the named site has not joined, and that a restore may have lost its join.
+func (v *verifier) mayBeLostSite(name string) bool {
+	return v.Sites[name] == nil && v.WasRestored && v.ClusterVersion >= protocol.ClusterVersion6
+}
+
 // isUnchargedRecall reports that entry recalls a generator whose charge, or whose site, a restore may have lost.
 func (v *verifier) isUnchargedRecall(entry *protocol.Entry) bool {
 	site := v.Sites[entry.Site]
@@ -171,7 +176,7 @@ func (v *verifier) addEntry(entry *protocol.Entry) error {
 			v.UnchargedRecalls = map[string][]digest.Digest{}
 		}
 		v.UnchargedRecalls[entry.Site] = append(v.UnchargedRecalls[entry.Site], entry.GeneratorID)
-	} else if entry.Kind == protocol.EntryRecall {
+	} else if entry.Kind == protocol.EntryRecall && !v.mayBeLostSite(entry.Site) {
 		site, err := v.findSite(entry.Site)
 		if err != nil {
 			return err

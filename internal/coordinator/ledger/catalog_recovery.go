@@ -39,6 +39,9 @@ func (c CatalogRecovery) Apply(store kv.ReadWriter, actor protocol.Peer, timeMs 
 func (c CatalogRecovery) appendPages(tx *transaction) error {
 	tx.recordAction(protocol.Event{Restore: protocol.RestoreStarted},
 		"recovered the versions after %d from the catalog of %s", poollog.GetVersion(tx), c.NodeName)
+	if origin := c.Directory.PoolOrigin; origin.GetLineage() > GetLineage(tx) {
+		poolOrigin.set(tx, origin) // The next pool continues this one, so its catalogs stay valid.
+	}
 	tx.adoptTables(c.Directory.Tables)
 	tx.adoptStorageNodes(c.Directory)
 	// The open phase suspends the withdrawal of views, which would insert entries. Restore reviews them.
@@ -66,6 +69,9 @@ func (c CatalogRecovery) appendPages(tx *transaction) error {
 
 // adoptEntry requires the table of a recovered entry, and blocks a recalled generator whose charge is still lost.
 func (tx *transaction) adoptEntry(entry *protocol.Entry) error {
+	if entry.Kind == protocol.EntryBatch {
+		tx.recordRecoveredSite(entry)
+	}
 	if entry.Kind == protocol.EntryRecall {
 		if _, isCharged := getArtifact(tx, entry.Site, entry.GeneratorID); !isCharged &&
 			!entry.GeneratorID.IsZero() && entry.ReleaseID == "" {

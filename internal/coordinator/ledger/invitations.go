@@ -172,6 +172,10 @@ func refuseExistingMember(store kv.Reader, name string) error {
 			member.Role,
 		)
 	}
+	if isSuspendedRecoveredSite(store, name) {
+		return protocol.NewError(protocol.CodeForbidden,
+			"%s is suspended; the operator must first run 'cirrus alliance suspend --lift'", name)
+	}
 	return CheckRemovedName(store, name)
 }
 
@@ -296,6 +300,7 @@ func (tx *transaction) requestLostCharges(site string) {
 	if GetLineage(tx) != 0 && HasClusterVersion(tx, protocol.ClusterVersion6) {
 		restoreID := alliance.get(tx).RestoreID
 		accounts.update(tx, site, func(account *accountRecord) { account.RestoreID = restoreID })
+		tx.admitRecoveredSite(site)
 	}
 }
 

@@ -41,6 +41,8 @@ func (c SetSuspension) apply(tx *transaction) (empty protocol.Empty, _ error) {
 	rejectsPendingReleases := !IsRestoring(tx) || !HasClusterVersion(tx, protocol.ClusterVersion4)
 	member, isFound := members.get(tx, c.Name)
 	switch {
+	case !isFound && isRecoveredSite(tx, c.Name):
+		return empty, c.applyToRecoveredSite(tx)
 	case !isFound:
 		return empty, protocol.NewError(protocol.CodeNotFound, "%.80q is not a member", c.Name)
 	case member.Role == protocol.RoleCoordinator || member.Role == protocol.RoleStorage:
@@ -186,6 +188,9 @@ func selectsLostCharge(store kv.Reader, selector *protocol.Entry) bool {
 	if account, hasJoined := accounts.get(store, selector.Site); hasJoined {
 		return account.RestoreID != 0
 	}
+	if isRecoveredSite(store, selector.Site) {
+		return true
+	}
 	invitation, _ := invitations.get(store, selector.Site)
 	return invitation.Role == protocol.RoleSite && GetLineage(store) != 0
 }
@@ -199,7 +204,8 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 			protocol.ClusterVersion6,
 		)
 	}
-	if _, err := getAccountRecord(store, selector.Site); err != nil && !isChargeLost {
+	isRecovered := isRecoveredSite(store, selector.Site)
+	if _, err := getAccountRecord(store, selector.Site); err != nil && !isChargeLost && !isRecovered {
 		return err
 	}
 	if _, err := getTableState(store, selector.Table); selector.Table != "" && err != nil {
@@ -208,7 +214,7 @@ func validateSelector(store kv.Reader, selector *protocol.Entry) error {
 	generator, _ := getArtifact(store, selector.Site, selector.GeneratorID)
 	isGenerator := generator.Kind == protocol.ArtifactGenerator &&
 		(selector.Table == "" || selector.Table == generator.Table)
-	if !selector.GeneratorID.IsZero() && !isGenerator && !isChargeLost {
+	if !selector.GeneratorID.IsZero() && !isGenerator && !isChargeLost && !isRecovered {
 		return protocol.NewError(
 			protocol.CodeNotFound,
 			"%s has no such generator %s",

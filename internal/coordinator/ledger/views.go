@@ -36,7 +36,8 @@ func checkModel(
 		return fmt.Sprintf("its model has %d publishers, below the minimum of %d", len(coveredSites), minCount), 0
 	}
 	for _, site := range slices.Sorted(maps.Keys(coveredSites)) {
-		if member, _ := members.getShared(store, site); member.IsSuspended {
+		member, isMember := members.getShared(store, site)
+		if member.IsSuspended || !isMember && isSuspendedRecoveredSite(store, site) {
 			return fmt.Sprintf("its model has a vote of the suspended site %s", site), 0
 		}
 		if !membership.HasMember(site) {
@@ -45,8 +46,10 @@ func checkModel(
 	}
 	publisherCount := len(coveredSites)
 	for _, site := range viewPublishers.selectGroup(table).listKeys(store) {
-		member, _ := members.getShared(store, site)
-		if !member.IsSuspended && membership.HasMember(site) && !coveredSites[site] {
+		member, isMember := members.getShared(store, site)
+		// Storage nodes fit only members, so no model could cover a site that a restore has lost.
+		isCounted := isMember || !HasClusterVersion(store, protocol.ClusterVersion6)
+		if isCounted && !member.IsSuspended && membership.HasMember(site) && !coveredSites[site] {
 			publisherCount++
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/format/digest"
 	"cirrus.example/cirrus/internal/protocol"
 	"cirrus.example/cirrus/internal/protocol/layoutlog"
+	"cirrus.example/cirrus/internal/protocol/poollog"
 	"cirrus.example/cirrus/internal/protocol/tile"
 	"cirrus.example/cirrus/internal/transport/rpc"
 )
@@ -32,10 +33,50 @@ var errMissingTile = errors.New("a tile is missing; name its directory with --ti
 func (r *restorer) addLaterStorageNodes(answers survey) {
 	epoch := ledger.GetDirectory(r.staged.State).StorageEpoch
 	for _, directory := range answers.directories {
-		if directory.PoolOrigin.GetLineage() == ledger.GetLineage(r.staged.State) && directory.StorageEpoch > epoch {
+		if continuesLineage(directory.PoolOrigin, r.staged.State) && directory.StorageEpoch > epoch {
 			r.addNodes(slices.Concat(directory.StorageNodes, directory.NextStorageNodes))
 		}
 	}
+}
+
+// continuesLineage reports that the pool of origin is that of state, or a later one that started at or after its end.
+func continuesLineage(origin *protocol.PoolOrigin, state kv.Reader) bool {
+	lineage, end := ledger.GetLineage(state), layoutlog.GetPosition(state)
+	return origin.GetLineage() == lineage || origin.GetLineage() > lineage && origin.PreviousLineage >= lineage &&
+		origin.Start.Version >= end.Version && origin.Start.LayoutRevision >= end.LayoutRevision
+}
+
+// getCatalogLineage returns zero for a node that has supplied no directory.
+func (s survey) getCatalogLineage(node protocol.Node) uint64 {
+	if directory := s.directories[node.Address]; directory != nil {
+		return directory.PoolOrigin.GetLineage()
+	}
+	return 0
+}
+
+// findUnrecoveredCatalog names a node whose catalog is longer than what the staged, unused restore has recovered, or
+// returns "". No catalog can extend that log, because the restore has appended its own entries.
+func (r *restorer) findUnrecoveredCatalog(answers survey) string {
+	unused := r.staged.source.unusedRestore
+	if unused == nil || !r.AllowsNewPoolID {
+		return ""
+	}
+	state := r.staged.State
+	version := poollog.GetVersion(state)
+	for ; version > int64(ledger.GetSealedEnd(state, protocol.TileLeaves)); version-- {
+		entry, err := poollog.GetEntry(state, version-1)
+		if err != nil || entry.Kind != protocol.EntryPool && !entry.IsWithdrawal() {
+			break
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(answers.reports)) {
+		node := answers.reports[name].Node
+		tree := answers.trees[node.Address]
+		if answers.getCatalogLineage(node) >= unused.Base.Lineage && tree.N > version && lacksTree(state, tree) {
+			return name
+		}
+	}
+	return ""
 }
 
 // extendStagedLog sets p.recoveredChanges, and returns a copy of r whose staged state has them.
@@ -54,7 +95,7 @@ func (r *restorer) extendStagedLog(ctx context.Context, p *plan, answers survey)
 	return &extended, nil
 }
 
-// recoverCatalogs extends state by each catalog that continues it, the longest first.
+// recoverCatalogs extends state by each catalog that continues it, the latest pool and then the longest first.
 func (r *restorer) recoverCatalogs(ctx context.Context, p *plan, state kv.ReadWriter, answers survey) error {
 	var nodes []protocol.Node
 	// A node that was removed after the staged log may be a stolen one.
@@ -66,7 +107,10 @@ func (r *restorer) recoverCatalogs(ctx context.Context, p *plan, state kv.ReadWr
 		}
 	}
 	slices.SortStableFunc(nodes, func(first, second protocol.Node) int {
-		return cmp.Compare(answers.trees[second.Address].N, answers.trees[first.Address].N)
+		return cmp.Or(
+			cmp.Compare(answers.getCatalogLineage(second), answers.getCatalogLineage(first)),
+			cmp.Compare(answers.trees[second.Address].N, answers.trees[first.Address].N),
+		)
 	})
 	for _, node := range nodes {
 		switch err := r.recoverCatalog(ctx, p, state, node, answers); {
@@ -87,10 +131,11 @@ func (r *restorer) recoverCatalog(
 ) error {
 	request := protocol.CatalogRequest{CatalogPosition: layoutlog.GetPosition(state), Lineage: ledger.GetLineage(state)}
 	directory, tree := answers.directories[node.Address], answers.trees[node.Address]
-	if directory != nil && directory.PoolOrigin.GetLineage() != request.Lineage ||
+	if directory != nil && !continuesLineage(directory.PoolOrigin, state) ||
 		tree.N <= request.Version && lacksTree(state, tree) {
 		return protocol.NewError(protocol.CodeConflict, "it holds another history than the ledger")
 	}
+	request.Lineage = max(request.Lineage, answers.getCatalogLineage(node))
 	recovery := ledger.CatalogRecovery{NodeName: node.Name, Directory: cmp.Or(directory, new(protocol.Directory))}
 	for hasMore := true; hasMore; {
 		callContext, cancel := context.WithTimeout(ctx, catalogCallTimeout)

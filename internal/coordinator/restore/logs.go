@@ -86,7 +86,8 @@ func (r *restorer) listSources(reports recovery.Reports) (sources []source) {
 // stageNewestLog skips a log of epoch 0 that most archives contradict. Nothing has fenced such a log, so it may be a
 // fork of old disks, or another alliance's.
 func (r *restorer) stageNewestLog(ctx context.Context, answers survey) error {
-	for _, next := range r.listSources(answers.reports) {
+	sources := r.listSources(answers.reports)
+	for index, next := range sources {
 		isStaged := r.staged != nil && r.staged.source.node == next.node && !r.staged.End.IsBefore(next.end)
 		if !isStaged {
 			if err := r.stageLog(ctx, next); err != nil {
@@ -94,6 +95,13 @@ func (r *restorer) stageNewestLog(ctx context.Context, answers survey) error {
 			}
 		}
 		r.staged.source = next
+		if name := r.findUnrecoveredCatalog(answers); name != "" {
+			if index+1 < len(sources) && !sources[index+1].end.IsBefore(next.end) {
+				continue // That source is the log which the unused restore adopted, or another copy of the restore.
+			}
+			return fmt.Errorf("the catalog of %s has versions that the last restore did not recover; repeat it with "+
+				"the same --backup and nodes, or move that data/catalog elsewhere to give them up", name)
+		}
 		if recovery.GetEpoch(r.staged.End.Term) > 0 {
 			return nil
 		}

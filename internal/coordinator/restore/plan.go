@@ -298,6 +298,7 @@ func (r *restorer) planNewPool(ctx context.Context, p *plan, answers survey, los
 		lineage = max(
 			lineage,
 			max(report.End.Lineage, report.Acknowledged.Lineage, report.VoterChange.Lineage)+lineageGap,
+			answers.getCatalogLineage(report.Node)+lineageGap,
 		)
 	}
 	p.next.Lineage = max(lineage, r.staged.End.Lineage+lineageGap, ledger.GetRevision(r.staged.State)+lineageGap)

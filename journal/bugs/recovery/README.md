@@ -193,3 +193,6 @@ A backup depended on files that it did not check or wait for.
 | [restore-readmits-stolen-node](restore-readmits-stolen-node.md) | A restore gives a removed storage node the new keys |
 | [restore-unblocks-recalled-generator](restore-unblocks-recalled-generator.md) | After a new pool ID, a generator's recall cannot be repeated |
 | [restore-readmits-an-answering-node](restore-readmits-an-answering-node.md) | A restore made a removed storage node a member again if it answered |
+| [lost-site-blocks-default-view](lost-site-blocks-default-view.md) | A site that the backup lacks blocked the default view |
+| [repeated-restore-skips-catalogs](repeated-restore-skips-catalogs.md) | A repeated restore skipped the catalogs that the first run did not reach |
+| [second-restore-skips-catalogs](second-restore-skips-catalogs.md) | A second restore from one backup skipped every catalog |
