@@ -1,8 +1,46 @@
 # Where the time goes on one machine, with permits and stripes
 
+## Release 0.8.0
+
+`faults_at_load`, unchanged, on seed 81173 and 32 virtual AMD EPYC processors. 0.7.0 (`bbd05ddf`) and `3f75250f` alternated three times, each after 25 s without load.
+Cells list the runs in order. None had a violation, a rejected or unfinished honest publish, or a refusal among the quieter sites' 4,310 publishes.
+
+| | 0.7.0 | `3f75250f` |
+|---|---|---|
+| Accepted a minute | 30,698, 29,428, 29,316 | 29,546, 31,960, 28,372 |
+| Refused, of 23,758 | 2,635, 3,375, 3,426 | 3,761, 2,194, 4,518 |
+| The same, % | 11.1, 14.2, 14.4 | 15.8, 9.2, 19.0 |
+| p50 of the accepted, ms | 202, 226, 167 | 322, 179, 281 |
+| p99 of the accepted, ms | 3,021, 2,723, 3,088 | 1,837, 1,899, 1,921 |
+| CPU ms a batch | 35.9, 35.3, 35.0 | 33.4, 35.4, 35.5 |
+| Disk MB/s | 471, 449, 446 | 450, 528, 434 |
+| Disk busy, % | 69, 75, 71 | 75, 66, 79 |
+| MB written a batch | 0.92, 0.92, 0.91 | 0.91, 0.99, 0.92 |
+
+| Mean delay in ms, then that of the slowest 1%; the run with the median share refused | 0.7.0, second run | `3f75250f`, first run |
+|---|---|---|
+| Queue at the site | 12; 420 | 16; **874** |
+| Sampling | 6; 7 | 6; 5 |
+| Dispatch | 11; 166 | 10; 103 |
+| Admission | 108; **1,183** | 93; **891** |
+| Upload | 5; 9 | 3; 4 |
+| Shard writes | 101; 266 | 63; 87 |
+| Registration | 188; **629** | 116; 200 |
+| Panel | 11; 20 | 7; 8 |
+| Verdict commit | 153; 327 | 109; 183 |
+| Visibility | 73; 149 | 58; 95 |
+
+**Both targets, 1% and 1.5 s, are missed.** Shard writes and the ledger's three steps are shorter in every run, as [the shorter disk queue](disk-contention.md) intends. The slowest 1% now spend
+1.5 to 1.8 s in the site's queue and in admission. The share refused did not improve, and three runs do not show whether it is worse.
+At 0.92 MB a batch, 36,000 a minute needs 550 MB/s, and the runs averaged 434 to 528.
+
+**The comparison without faults failed.** Each run went on to `sustained_labs` at 20,000, 36,000, 90,000, 90,000 and 72,000 a minute, 12 s each. We limited a whole run to 250 s without timing one first.
+The 40 s of `faults_at_load` took 93 to 105 s with its set-up, check and clean-up. That left 95 to 107 s for the 60 s of `sustained_labs`, and all six runs, of both builds, were ended before they printed it.
+There was no time to repeat them. So the CPU time, the overload, and the [0.87 MB a batch at 20,000 a minute](batch-cpu.md#result) are not measured on this seed.
+
 ## Release 0.7.0
 
-The runs of [performance](../docs/results/performance.md): `4d01ef27` on seed 60713, 12 s at each rate in rising order, after `peak` and the main job.
+The runs without faults in [performance](../docs/results/performance.md) are these: `4d01ef27` on seed 60713, 12 s at each rate in rising order, after `peak` and the main job.
 Cells list the three runs in order.
 
 | Offered a minute | Accepted | Refused | p99 of the accepted, ms | CPU ms a batch | Disk MB/s | Disk busy, % |
