@@ -26,7 +26,7 @@ A first attempt at a node that was down also paused early bodies for 5 s, so `up
 | Refused, of the sites that did not fail | 430 | 0 |
 | Their accepted p99 | 5.1 s | 1.43 s; 2.2 s in the 5 s after the return |
 | Mean `upload` with nodes down | 122 ms | 12 ms |
-| The backlog is gone after | Not measured | 7 s |
+| The backlog is gone after: nine tenths; the busiest site's last batch | Not measured; 26 s | 6.5 s; 23 s |
 
 On four shared cores: 60 sites at 50 ms, 3,000 batches a minute, and 20 sites cut off for 25 s. One run each.
 

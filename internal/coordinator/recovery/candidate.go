@@ -229,7 +229,7 @@ func (c *Candidate) evaluateProbes(probes Reports, own protocol.LogReport, motiv
 func describeRefusal(self, source string) string {
 	return fmt.Sprintf("the ledger of %[2]s is newer, but lacks acknowledged changes that %[1]s holds, so neither "+
 		"replaces the other; stop the nodes of the history that you give up, such as those that started from old disks, "+
-		"and move their data directories elsewhere", self, source)
+		"move their data directories elsewhere, and delete their replica-voters", self, source)
 }
 
 // checkReports adds to findObstacle what disqualifies the log of the host, whose name is self.

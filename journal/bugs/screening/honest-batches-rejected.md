@@ -43,7 +43,7 @@ noise between runs, but it is a real loss. The baseline is this release under ve
 - Noise can give one rare category the same class in 56 of 63 rows. One tuning site lost 5 of 20 batches so. That is exactly a trigger in 0.3%, so the remedy is in the generator.
 - Before the last rules, one generator of 27 failed `value_label` in every batch on race, and one failed its window on relationship. Their fits were
   not kept, and later seeds did not repeat it. No rule addresses it. A step on a single level of a tail is the suspect.
-- Color textures have real interactions in thousands of rows, which a reference cannot express. 4 of 16 generators still exceed a floor, and depend
+- Color textures have real interactions in thousands of rows, which a reference cannot express. A quarter of the generators still exceed a floor, and depend
   on calibration (`TestHonestGeneratorsOfFewTexturesPass`).
 
 **Tests.** `TestPanelsRejectFewHonestBatches` is the seeded rate. `honest_patterns_test.go` has each rule, under both cluster versions.

@@ -12,7 +12,7 @@ AUC over 0.6, and `TestNodeThatIsCutOffHidesNoRecall` repeats a slow call instea
 
 **Rejected.** Seeding all of `crypto/rand`: sites would share keys, and the order of the draws would still vary.
 
-**Left.** A batch's rows, its inspection's sample and its panel stay random, so a generator at a threshold can still pass only sometimes. Any change
+**Left.** A batch's panel stays random, and so do its rows [unless the test chooses its ID](chance-rejection-of-a-named-release.md), so a generator at a threshold can still pass only sometimes. Any change
 to a fit draws all noise anew. If a test then meets an honest rejection, that is a bug of the screen, which now repeats.
 
 **Test.** `TestOnlyTheProgramsOfTheTestsHaveSeededNoise`.

@@ -115,8 +115,8 @@ func TestHonestGeneratorsOfFewTexturesPass(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	training, heldOut := drawColorDescriptors(1, 3600), drawColorDescriptors(2, 900)
 	// About 26% of the generators fail, and any change to the fit draws them anew. By chance, the count exceeds this limit
-	// in under 1% of the draws. It does so in 95% if the rate doubles.
-	const seedCount, maxFailureCount = 64, 25
+	// in about 1% of the draws. It does so in 84% if the rate rises by half.
+	const seedCount, maxFailureCount = 128, 44
 	failureCount := 0
 	// Calibration raises the thresholds above these floors.
 	for seed := uint64(16); seed < 16+seedCount; seed++ {
