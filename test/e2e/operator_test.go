@@ -53,8 +53,11 @@ func (a alliance) publishDuring(t *testing.T, action func()) {
 	var publisher errgroup.Group
 	publisher.Go(func() error {
 		for ; rpc.Sleep(ctx, pollInterval) == nil; expectedCount++ {
-			if result := a.runAtSite("site-1", "publish", "--table", "labs"); result.exitStatus != 0 {
-				return errors.New(result.stderr)
+			// The ID fixes the rows, so that no chance rejection fails the test.
+			releaseID := fmt.Sprint("during-", expectedCount)
+			result := a.runAtSite("site-1", "publish", "--table", "labs", "--release-id", releaseID)
+			if result.exitStatus != 0 {
+				return errors.New(result.stdout + result.stderr)
 			}
 		}
 		return nil
